@@ -71,3 +71,20 @@ The same test cuts each sample at every length and overwrites each of its bytes 
 - The memory budget is in proportion to the input, so a member that sends the longest call, of 64 MiB, can still ask for more than a process's cap.
 - The catalog's stored form includes its two indexes by name, which could be rebuilt instead.
 - Block encodings, the packing of batches and partial aggregates have no fields, and so no golden bytes.
+
+## Holding back what is new
+
+After release 0.1, nothing stopped a new coordinator from sending an old segment a function or an operator that it lacked. Each author had to remember a
+test of the cluster version, and a new field shifted the golden samples of every type that contained it, so any two branches conflicted.
+
+| Option | Verdict |
+| --- | --- |
+| Each rule and function names its version | Not built. If it is optional it is forgotten, and if it is required it is noise on several hundred lines. |
+| List what each release had, and take the rest to be new | Chosen for rules and functions. There is nothing to forget. |
+| One golden file for each type | Not built. Containing types would still change. |
+| Mark additions, and sample each format as the release knew it | Chosen. The release's files never change, and a missing mark fails the test. |
+
+The price is that unreleased forms have no golden bytes, except for calls. Casts and column encodings still rely on their authors.
+
+Segments learn of a raise by heartbeat, so asking each site for the version would let the sites of one query disagree about a rule. The job carries the
+version instead. For the same reason, reading a new form counts as news of the raise: otherwise a mirror could be sent a record that it would refuse to log.

@@ -51,6 +51,7 @@ impl Parent {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(std::os::unix::process::parent_id() == self.parent, "the host process has already gone");
         nix::sys::prctl::set_name(c"ledgerline")?;
+        model::version::join_cluster();
         let ClusterFolder { config, secrets, mut hosts } = ClusterFolder::open(&self.dir)?;
         let (Some((host, folder)), None) = (hosts.pop(), hosts.pop()) else {
             bail!("{} is not a host's folder", self.dir.display());

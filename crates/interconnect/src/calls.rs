@@ -78,6 +78,7 @@ impl Network {
 
     /// The same on another lane, for a call that is more urgent than most of its kind.
     pub async fn call_on<C: Call>(self: &Arc<Self>, lane: Lane, to: &str, call: &C) -> Result<C::Reply, CallError> {
+        model::version::require(C::SINCE, C::NAME).map_err(CallError::Refused)?;
         let connection = self.connect(to, lane).await;
         let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
         let lost = || CallError::Lost(format!("the connection to {to} was lost"));
@@ -91,7 +92,9 @@ impl Network {
 }
 
 fn encode(value: &impl Format) -> Result<Vec<u8>> {
-    let bytes = codec::to_bytes(value).map_err(|error| SqlError::internal(format!("cannot encode a call: {error}")))?;
+    let bytes = codec::to_bytes(value).map_err(|error| {
+        error.refusal().unwrap_or_else(|| SqlError::internal(format!("cannot encode a call: {error}")))
+    })?;
     if bytes.len() > MAX_PAYLOAD_BYTES {
         let message = format!("a message of {} MiB is too large to send to a segment", bytes.len() >> 20);
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."));

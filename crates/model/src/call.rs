@@ -1,6 +1,6 @@
 //! Declares a request that one process can make of another. The interconnect carries it.
 
-use crate::codec::{Format, Message, Samples};
+use crate::codec::{Format, Message};
 
 /// `host:port`.
 pub type Address = String;
@@ -28,11 +28,4 @@ pub trait Call: Message + Send + 'static {
     const LANE: Lane;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
-}
-
-impl Samples {
-    /// Adds the call's name, and a sample of its reply.
-    pub fn add_call<C: Call>(&mut self) {
-        self.add::<C::Reply>(&format!("reply to \"{}\"", C::NAME), "", 0);
-    }
 }

@@ -38,7 +38,7 @@ crate::formats! {
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
     custom DictionaryValues {}
-    struct Rules { 0 => disabled: RuleSet; fired }
+    struct Rules { 0 => disabled: RuleSet, #[since(V2)] 1 => version: Option<FormatVersion>; fired }
 
     struct Verifier {
         0 => iterations: u32,

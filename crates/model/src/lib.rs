@@ -15,6 +15,7 @@ mod format;
 mod ids;
 mod lock;
 pub mod oids;
+mod released_rules;
 mod rules;
 pub mod scram;
 mod snapshot;

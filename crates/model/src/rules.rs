@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use strum::{Display, EnumMessage, EnumString, IntoStaticStr, VariantArray};
 
+use crate::version::{self, FormatVersion};
 use crate::{SqlError, SqlState};
 
 /// A rule's name is its variant's, in snake case. Its comment is its entry in `docs/rules.md`.
@@ -191,7 +192,7 @@ impl Rule {
     }
 
     /// The word of a [`RuleSet`] that holds this rule, and its bit there.
-    fn position(self) -> (usize, u64) {
+    const fn position(self) -> (usize, u64) {
         (self as usize / 64, 1 << (self as usize % 64))
     }
 }
@@ -203,6 +204,16 @@ const WORDS: usize = Rule::ALL.len().div_ceil(64);
 pub struct RuleSet([u64; WORDS]);
 
 impl RuleSet {
+    pub(crate) const fn of(mut rules: &[Rule]) -> RuleSet {
+        let mut words = [0; WORDS];
+        while let [rule, rest @ ..] = rules {
+            let (word, bit) = rule.position();
+            words[word] |= bit;
+            rules = rest;
+        }
+        RuleSet(words)
+    }
+
     pub fn contains(self, rule: Rule) -> bool {
         let (word, bit) = rule.position();
         self.0[word] & bit != 0
@@ -261,23 +272,45 @@ impl fmt::Debug for RuleSet {
 }
 
 /// Which rules one statement may use, and which have fired in this process. Clones share what has fired.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Rules {
     pub(crate) disabled: RuleSet,
+    /// The cluster version when the statement began, unless that was the first. Newer rules are off. It travels with the
+    /// job, so that all sites agree even while the news of a raise spreads.
+    pub(crate) version: Option<FormatVersion>,
     pub(crate) fired: Arc<[AtomicU64; WORDS]>,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Rules::without(RuleSet::default())
+    }
 }
 
 impl Rules {
     pub fn without(disabled: RuleSet) -> Self {
-        Self { disabled, fired: Arc::default() }
+        let version = Some(version::active()).filter(|version| *version > FormatVersion::FIRST);
+        Self { disabled, version, fired: Arc::default() }
     }
 
+    /// The same switches, with no rule having fired.
+    #[must_use]
+    pub fn unfired(&self) -> Self {
+        Self { fired: Arc::default(), ..*self }
+    }
+
+    /// The cluster version under which the statement was planned.
+    pub fn version(&self) -> FormatVersion {
+        self.version.unwrap_or(FormatVersion::FIRST)
+    }
+
+    /// The rules that are switched off, or are newer than the cluster version.
     pub fn disabled(&self) -> RuleSet {
-        self.disabled
+        Rule::ALL.iter().copied().filter(|rule| !self.is_enabled(*rule)).collect()
     }
 
     pub fn is_enabled(&self, rule: Rule) -> bool {
-        !self.disabled.contains(rule)
+        !self.disabled.contains(rule) && rule.since() <= self.version()
     }
 
     /// Returns whether the rule is enabled, and if so notes that it fired. It must be the last of a rule's conditions.

@@ -3,14 +3,15 @@
 //! A build supports a range of versions, [`SUPPORTED`], and can read the forms of all of them. The *cluster version* is
 //! in the Raft log, and says which forms may be written. It rises only when every process supports the new version.
 //!
-//! To change a format, raise `SUPPORTED.newest` if that has not been done since the last release, read both forms
-//! always, and write or send the new one only if [`active`] has reached that version.
+//! All changes between two releases share one version. New rules and functions belong to it without saying so, and a
+//! new field, variant or call is marked with it in its `formats!`. Code that has a choice of forms asks [`allows`].
+//! "Changing a format" in `docs/formats.md` has the steps.
 //!
-//! Invariant: [`active`] never falls, and never exceeds the cluster version. It lags while a process starts and while
-//! the news of a raise spreads, so an old form may be met at any time.
+//! Invariant: in a cluster's process, [`active`] never falls, and never exceeds the cluster version.
+//! It lags while a process starts and while the news of a raise spreads, so an old form may be met at any time.
 
 use std::fmt;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 
 use serde::Serialize;
 
@@ -22,6 +23,8 @@ pub struct FormatVersion(pub u16);
 impl FormatVersion {
     /// Release 0.1.
     pub const FIRST: FormatVersion = FormatVersion(1);
+    /// The release after 0.1, which has yet to be made.
+    pub const V2: FormatVersion = FormatVersion(2);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -34,7 +37,10 @@ impl Default for FormatVersion {
 }
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
-const NEWEST: FormatVersion = FormatVersion::FIRST;
+/// The version of whatever no release has.
+pub const NEWEST: FormatVersion = FormatVersion::V2;
+/// The forms of this version and earlier ones are frozen, and have golden bytes.
+pub const LAST_RELEASED: FormatVersion = FormatVersion::FIRST;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };
@@ -62,26 +68,53 @@ impl VersionRange {
     }
 }
 
-/// A process belongs to one cluster, and any layer of it may write, so this is not passed around.
-static ACTIVE: AtomicU16 = AtomicU16::new(OLDEST.0);
+/// The cluster version, as far as this process knows it. A process belongs to one cluster, and any layer of it may
+/// write, so this is not passed around.
+static KNOWN: AtomicU16 = AtomicU16::new(OLDEST.0);
+static IS_MEMBER: AtomicBool = AtomicBool::new(false);
 
-/// The newest version whose forms this process may write.
+/// Binds this process to the cluster version. A host, a coordinator or a segment calls it before it writes anything.
+pub fn join_cluster() {
+    IS_MEMBER.store(true, Ordering::Release);
+}
+
+fn known() -> FormatVersion {
+    FormatVersion(KNOWN.load(Ordering::Acquire))
+}
+
+/// The newest version whose forms this process may write. One that has joined no cluster, such as a unit test or a
+/// benchmark, may write every form.
 pub fn active() -> FormatVersion {
-    FormatVersion(ACTIVE.load(Ordering::Acquire))
+    if IS_MEMBER.load(Ordering::Acquire) { known() } else { SUPPORTED.newest }
+}
+
+/// Whether the forms that `version` introduced may be stored or sent.
+pub fn allows(version: FormatVersion) -> bool {
+    version <= active()
+}
+
+/// Refuses a feature that has no older form to fall back on, until the cluster version allows it.
+pub fn require(version: FormatVersion, feature: impl fmt::Display) -> Result<()> {
+    if allows(version) {
+        return Ok(());
+    }
+    let problem = format!("{feature} needs cluster version {version}, and the cluster is at version {}", active());
+    Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+        .hint("Upgrade every host, and then run `ledgerline raise-version`."))
 }
 
 /// Takes note that the cluster version has reached `version`.
 pub fn activate(version: FormatVersion) -> Result<()> {
-    if version > active() {
+    if version > known() {
         check("the cluster", version)?;
-        ACTIVE.fetch_max(version.0, Ordering::AcqRel);
+        KNOWN.fetch_max(version.0, Ordering::AcqRel);
     }
     Ok(())
 }
 
 /// The versions that this process offers to peers. Leaving out those below the cluster's shuts out older builds.
 pub fn offered() -> VersionRange {
-    VersionRange { oldest: active(), newest: SUPPORTED.newest }
+    VersionRange { oldest: known(), newest: SUPPORTED.newest }
 }
 
 /// Fails if this build cannot read something that has this version.

@@ -101,7 +101,7 @@ impl WriteSet {
     /// Fails if the write set is too large to send as one message and hold in memory. The limit allows a few hundred
     /// million scattered deletes.
     pub(crate) fn check_size(&self) -> Result<()> {
-        if codec::encoded_size(self) <= LARGEST_WRITE_SET_BYTES {
+        if codec::checked_size(self)? <= LARGEST_WRITE_SET_BYTES {
             return Ok(());
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")

@@ -66,6 +66,7 @@ pub struct Options {
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
     let Options { config: config_file, name, dir, secrets, overcommit } = options;
+    version::join_cluster();
     folder_version::check(&dir)?;
     let config = read_config(&config_file)?;
     let host = config.host_named(&name)?;

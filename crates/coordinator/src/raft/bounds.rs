@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use model::catalog::{Catalog, CatalogChange, Subject};
-use model::codec::encoded_size;
+use model::codec::{checked_size, encoded_size};
 use model::{Result, RoleId, SqlError, SqlState};
 use tokio::sync::watch;
 
@@ -36,7 +36,7 @@ pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
     let too_large = |what: &str, limit: usize| {
         SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("{what} would take more than {} MiB", limit >> 20))
     };
-    let added: usize = changes.iter().map(encoded_size).sum();
+    let added = changes.iter().map(checked_size).sum::<Result<usize>>()?;
     if added > MOST_DDL_BYTES {
         return Err(too_large("the definitions made by one transaction", MOST_DDL_BYTES));
     }

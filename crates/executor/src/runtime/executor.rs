@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use expr::{Context, Interest, Sleep};
 use interconnect::Network;
 use memory::Broker;
-use model::{Result, Rules, Site};
+use model::{Result, Site};
 use parking_lot::Mutex;
 
 use crate::job::{Job, JobReport, Role};
@@ -47,7 +47,9 @@ impl Executor {
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let sleep = Arc::new(Sleep::default());
         let interest = Interest::default();
-        let rules = Rules::without(context.rules.disabled());
+        // The job may arrive before the heartbeat that tells of a raise, and may use functions of the new version.
+        model::version::activate(context.rules.version())?;
+        let rules = context.rules.unfired();
         let most_senders = plan.grid.most_senders();
         let buffer_bytes = tuning.motion_buffer_bytes;
         let local = SiteContext {

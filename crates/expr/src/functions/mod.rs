@@ -19,12 +19,14 @@ mod math;
 pub(crate) mod moments;
 mod regex;
 mod regex_dialect;
+mod released;
 mod string;
 mod submatch;
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
 use memory::Global;
+use model::version::{self, FormatVersion, NEWEST};
 use model::{Element, Result, Type, Value};
 
 use self::call::{Call, Row};
@@ -201,15 +203,30 @@ impl Overload {
     }
 }
 
+type OverloadsByName = HashMap<&'static str, Vec<&'static Overload>>;
+
+/// The overloads that the cluster version allows. Hiding the others makes old and new builds choose alike.
 pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
-    static BY_NAME: Global<HashMap<&str, Vec<&Overload>>> = Global::new(|| {
-        let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
-        for overload in FAMILIES.iter().copied().flatten() {
-            overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
-        }
-        by_name
-    });
-    BY_NAME.get(name).map_or(&[], Vec::as_slice)
+    overloads_at(version::active().min(NEWEST), name)
+}
+
+pub(crate) fn overloads_at(version: FormatVersion, name: &str) -> &'static [&'static Overload] {
+    static BY_VERSION: Global<Vec<OverloadsByName>> =
+        Global::new(|| (FormatVersion::FIRST.0..=NEWEST.0).map(|version| table_at(FormatVersion(version))).collect());
+    BY_VERSION[usize::from(version.0 - FormatVersion::FIRST.0)].get(name).map_or(&[], Vec::as_slice)
+}
+
+fn table_at(version: FormatVersion) -> OverloadsByName {
+    let releases = released::Releases::read();
+    let mut by_name = OverloadsByName::new();
+    for (name, overload) in named_overloads().filter(|(name, overload)| releases.since(name, overload) <= version) {
+        by_name.entry(name).or_default().push(overload);
+    }
+    by_name
+}
+
+fn named_overloads() -> impl Iterator<Item = (&'static str, &'static Overload)> {
+    FAMILIES.iter().copied().flatten().flat_map(|overload| overload.names.split(' ').map(move |name| (name, overload)))
 }
 
 /// Every overload that a client can call, with all of its optional parameters.

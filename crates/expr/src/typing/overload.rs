@@ -1,10 +1,11 @@
 //! Chooses among the overloads of a function or operator.
 
+use model::version::{self, NEWEST};
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::required;
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
-use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
+use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads, overloads_at};
 use crate::type_properties::{Category, classify};
 use crate::{CompareOp, Expr};
 
@@ -130,7 +131,11 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
         (0..).zip(types).all(|(i, &ty)| test(ty, overload.parameter(i)))
     };
     let mut candidates = overloads(name).to_vec();
-    candidates.retain(|overload| overload.takes(types.len()) && all(overload, &converts));
+    let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &converts);
+    candidates.retain(fits);
+    if candidates.is_empty() && overloads_at(NEWEST, name).iter().any(fits) {
+        version::require(NEWEST, signature(name, types))?;
+    }
 
     // An operator first takes an unknown operand to be of the other's type.
     let known: Vec<Type> = types.iter().map(|&ty| family(ty)).filter(|&ty| ty != Type::Unknown).collect();

@@ -152,6 +152,14 @@ impl<T: Format> Format for Vec<T> {
     fn sample(sampler: &mut Sampler) -> Self {
         sampler.nested().into_iter().collect()
     }
+
+    fn unset() -> Option<Self> {
+        Some(Self::default())
+    }
+
+    fn is_unset(&self) -> bool {
+        self.is_empty()
+    }
 }
 
 impl<T: Format> Format for Arc<[T]> {
@@ -165,6 +173,14 @@ impl<T: Format> Format for Arc<[T]> {
 
     fn sample(sampler: &mut Sampler) -> Self {
         Vec::sample(sampler).into()
+    }
+
+    fn unset() -> Option<Self> {
+        Some(Self::default())
+    }
+
+    fn is_unset(&self) -> bool {
+        self.is_empty()
     }
 }
 
@@ -196,6 +212,14 @@ macro_rules! collection {
             fn sample(sampler: &mut Sampler) -> Self {
                 Self::from_iter(sampler.nested::<T>())
             }
+
+            fn unset() -> Option<Self> {
+                Some(Self::default())
+            }
+
+            fn is_unset(&self) -> bool {
+                self.is_empty()
+            }
         }
     };
 }
@@ -220,6 +244,14 @@ macro_rules! map {
 
             fn sample(sampler: &mut Sampler) -> Self {
                 Self::from_iter(sampler.nested::<(K, V)>())
+            }
+
+            fn unset() -> Option<Self> {
+                Some(Self::default())
+            }
+
+            fn is_unset(&self) -> bool {
+                self.is_empty()
             }
         }
     };

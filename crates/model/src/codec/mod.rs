@@ -10,6 +10,7 @@
 
 mod containers;
 mod declare;
+mod golden;
 mod samples;
 mod scalars;
 #[cfg(test)]
@@ -23,8 +24,12 @@ pub use minicbor::encode::Write;
 pub use minicbor::{self, Decoder, Encoder};
 
 #[doc(hidden)]
-pub use self::declare::{Field, unknown_variant_is_fatal};
+pub use self::declare::{Field, note_version, require, unknown_variant_is_fatal};
+#[doc(hidden)]
+pub use self::golden::check_golden_bytes;
 pub use self::samples::{Sampler, Samples};
+use crate::SqlError;
+use crate::version::FormatVersion;
 
 pub type EncodeError<W> = minicbor::encode::Error<<W as Write>::Error>;
 
@@ -50,6 +55,16 @@ pub trait Format: Sized {
         false
     }
 
+    /// The value of an added field that its writer did not know or did not use: `None`, false, zero or an empty list.
+    /// A type that has no such value can be added only inside an `Option`.
+    fn unset() -> Option<Self> {
+        Self::absent()
+    }
+
+    fn is_unset(&self) -> bool {
+        self.is_absent()
+    }
+
     /// Encodes a list. `u8` overrides this and `decode_list`, so that bytes are copied in bulk.
     fn encode_list<W: Write>(items: &[Self], encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
         containers::encode_items(items.iter(), encoder)
@@ -61,7 +76,10 @@ pub trait Format: Sized {
 }
 
 /// Marks a call that [`formats!`](crate::formats) lists, so that its name and its reply have golden bytes too.
-pub trait Message: Format {}
+pub trait Message: Format {
+    /// The cluster version that introduced the call.
+    const SINCE: FormatVersion;
+}
 
 /// Limits what decoding one value may take, so that hostile bytes can exhaust neither the stack nor the heap.
 pub struct Budget {
@@ -109,11 +127,26 @@ impl Budget {
 
 /// Says why a value could not be encoded or decoded.
 #[derive(Debug)]
-pub struct CodecError(String);
+pub struct CodecError {
+    message: String,
+    refusal: Option<SqlError>,
+}
+
+impl CodecError {
+    fn of(error: &dyn std::error::Error) -> CodecError {
+        let refusal = error.source().and_then(|source| source.downcast_ref::<SqlError>()).cloned();
+        CodecError { message: refusal.as_ref().map_or_else(|| error.to_string(), SqlError::to_string), refusal }
+    }
+
+    /// The error for a client, if the value is sound but this process may not handle it now.
+    pub fn refusal(&self) -> Option<SqlError> {
+        self.refusal.clone()
+    }
+}
 
 impl fmt::Display for CodecError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
+        f.write_str(&self.message)
     }
 }
 
@@ -126,7 +159,7 @@ impl From<CodecError> for io::Error {
     }
 }
 
-/// Fails if a part of the value is paged out and cannot be read back, or is a time before 1970.
+/// Fails if a part of the value is newer than the cluster version, is paged out and cannot be read back, or is a time before 1970.
 pub fn to_bytes(value: &impl Format) -> Result<Vec<u8>, CodecError> {
     let mut bytes = Vec::with_capacity(128);
     append(value, &mut bytes)?;
@@ -147,11 +180,25 @@ pub fn append(value: &impl Format, bytes: &mut Vec<u8>) -> Result<(), CodecError
         }
     }
 
-    value.encode(&mut Encoder::new(Appender(bytes))).map_err(|error| CodecError(error.to_string()))
+    value.encode(&mut Encoder::new(Appender(bytes))).map_err(|error| CodecError::of(&error))
 }
 
 /// The length of the value's encoding, or of as much of it as can be encoded.
 pub fn encoded_size(value: &impl Format) -> usize {
+    // The same failure stops `to_bytes`, whose caller reports it.
+    measure(value).0
+}
+
+/// The length of the value's encoding. Call it on a client's behalf before the value goes to a log, whose writer would
+/// have to stop on meeting a form that the cluster version does not allow.
+pub fn checked_size(value: &impl Format) -> crate::Result<usize> {
+    match measure(value) {
+        (size, Ok(())) => Ok(size),
+        (_, Err(error)) => Err(error.refusal().unwrap_or_else(|| SqlError::internal(error.to_string()))),
+    }
+}
+
+fn measure(value: &impl Format) -> (usize, Result<(), CodecError>) {
     struct Counter(usize);
 
     impl Write for Counter {
@@ -165,24 +212,22 @@ pub fn encoded_size(value: &impl Format) -> usize {
     }
 
     let mut encoder = Encoder::new(Counter(0));
-    // The same failure stops `to_bytes`, whose caller reports it.
-    let _ = value.encode(&mut encoder);
-    encoder.into_writer().0
+    let outcome = value.encode(&mut encoder).map_err(|error| CodecError::of(&error));
+    (encoder.into_writer().0, outcome)
 }
 
 /// Decodes a value that fills `bytes` exactly.
 pub fn from_bytes<T: Format>(bytes: &[u8]) -> Result<T, CodecError> {
     match from_prefix(bytes)? {
         (value, []) => Ok(value),
-        _ => Err(CodecError("bytes are left over".to_owned())),
+        _ => Err(CodecError { message: "bytes are left over".to_owned(), refusal: None }),
     }
 }
 
 /// Decodes the value at the start of `bytes`, and returns what follows it too.
 pub fn from_prefix<T: Format>(bytes: &[u8]) -> Result<(T, &[u8]), CodecError> {
     let mut decoder = Decoder::new(bytes);
-    let value =
-        T::decode(&mut decoder, &mut Budget::for_input(bytes)).map_err(|error| CodecError(error.to_string()))?;
+    let value = T::decode(&mut decoder, &mut Budget::for_input(bytes)).map_err(|error| CodecError::of(&error))?;
     Ok((value, &bytes[decoder.position()..]))
 }
 

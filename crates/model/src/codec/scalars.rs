@@ -13,7 +13,8 @@ use super::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler,
 
 /// Implements [`Format`] from three expressions: one encodes, one decodes, and one makes a sample from a number.
 macro_rules! scalar {
-    ($ty:ty, |$value:ident, $encoder:ident| $encode:expr, |$decoder:ident| $decode:expr, |$n:ident| $sample:expr) => {
+    ($ty:ty, |$value:ident, $encoder:ident| $encode:expr, |$decoder:ident| $decode:expr, |$n:ident| $sample:expr
+     $(, unset $unset:expr)?) => {
         impl Format for $ty {
             #[inline]
             fn encode<W: Write>(&self, $encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
@@ -30,21 +31,31 @@ macro_rules! scalar {
                 let $n = sampler.number();
                 $sample
             }
+
+            $(
+                fn unset() -> Option<Self> {
+                    Some($unset)
+                }
+
+                fn is_unset(&self) -> bool {
+                    *self == $unset
+                }
+            )?
         }
     };
 }
 
-scalar!(bool, |value, e| e.bool(*value), |d| d.bool(), |n| n % 2 == 1);
-scalar!(u16, |value, e| e.u16(*value), |d| d.u16(), |n| n.into());
-scalar!(u32, |value, e| e.u32(*value), |d| d.u32(), |n| n.into());
-scalar!(u64, |value, e| e.u64(*value), |d| d.u64(), |n| n.into());
-scalar!(usize, |value, e| e.u64(*value as u64), |d| d.decode(), |n| n.into());
-scalar!(i32, |value, e| e.i32(*value), |d| d.i32(), |n| -i32::from(n));
-scalar!(i64, |value, e| e.i64(*value), |d| d.i64(), |n| -i64::from(n));
+scalar!(bool, |value, e| e.bool(*value), |d| d.bool(), |n| n % 2 == 1, unset bool::default());
+scalar!(u16, |value, e| e.u16(*value), |d| d.u16(), |n| n.into(), unset 0);
+scalar!(u32, |value, e| e.u32(*value), |d| d.u32(), |n| n.into(), unset 0);
+scalar!(u64, |value, e| e.u64(*value), |d| d.u64(), |n| n.into(), unset 0);
+scalar!(usize, |value, e| e.u64(*value as u64), |d| d.decode(), |n| n.into(), unset 0);
+scalar!(i32, |value, e| e.i32(*value), |d| d.i32(), |n| -i32::from(n), unset 0);
+scalar!(i64, |value, e| e.i64(*value), |d| d.i64(), |n| -i64::from(n), unset 0);
 scalar!(i128, |value, e| e.i128(*value), |d| d.i128(), |n| -i128::from(n) << 64);
 scalar!(f64, |value, e| e.f64(*value), |d| d.f64(), |n| n.into());
 scalar!(NonZeroU32, |value, e| e.u32(value.get()), |d| d.decode(), |n| NonZeroU32::MIN.saturating_add(n.into()));
-scalar!(String, |value, e| e.str(value), |d| d.str().map(String::from), |n| format!("s{n}"));
+scalar!(String, |value, e| e.str(value), |d| d.str().map(String::from), |n| format!("s{n}"), unset String::new());
 scalar!(Arc<str>, |value, e| e.str(value), |d| d.str().map(Arc::from), |n| format!("s{n}").into());
 scalar!(Bytes, |value, e| e.bytes(value), |d| d.bytes().map(Bytes::copy_from_slice), |n| vec![n].into());
 scalar!(
@@ -92,6 +103,14 @@ impl Format for u8 {
 
     fn sample(sampler: &mut Sampler) -> Self {
         sampler.number()
+    }
+
+    fn unset() -> Option<Self> {
+        Some(0)
+    }
+
+    fn is_unset(&self) -> bool {
+        *self == 0
     }
 
     fn encode_list<W: Write>(items: &[u8], encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {

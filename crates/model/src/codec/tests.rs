@@ -98,3 +98,20 @@ fn extreme_numbers_keep_every_bit() {
 fn bytes_are_one_string_and_not_an_array_of_numbers() {
     assert_eq!(to_bytes(&vec![0xff_u8; 3]).unwrap(), [0x43, 0xff, 0xff, 0xff]);
 }
+
+#[test]
+fn only_an_addition_without_its_mark_changes_the_golden_bytes() {
+    use crate::version::FormatVersion;
+
+    let golden = "NewShape::Dot() 8100\n";
+    let changes = |field: &str, variant_since| {
+        let mut samples = Samples::at(FormatVersion::FIRST);
+        samples.add_variant::<OldShape>("NewShape::Dot", field, 0, FormatVersion::FIRST);
+        samples.add_variant::<NewShape>("NewShape::Line", "0 => length: u8", 1, variant_since);
+        samples.add::<Old>("UnreleasedType", "");
+        golden::changes(golden, &samples.entries, FormatVersion::FIRST)
+    };
+    assert_eq!(changes("#[since(V2)] 0 => colour: u8", FormatVersion::V2), [""; 0]);
+    assert_eq!(changes("0 => colour: u8", FormatVersion::V2).len(), 2);
+    assert_eq!(changes("", FormatVersion::FIRST), ["+ NewShape::Line(0:length) 820101"]);
+}

@@ -1,0 +1,31 @@
+//! The rules that each release had. Any other rule is off until the cluster version reaches [`NEWEST`].
+//!
+//! A list is added when a release is made, and a new rule goes in none of them.
+
+use crate::Rule::{self, *};
+use crate::RuleSet;
+use crate::version::{FormatVersion, NEWEST};
+
+#[rustfmt::skip]
+const FIRST: RuleSet = RuleSet::of(&[
+    ConstantFolding, NullPropagation, DeadBranchElimination, NegationPushdown, BooleanSimplification,
+    CommonConjunctFactoring, CastUnwrapping, PeriodToRange, SpeculativeSubqueries, LimitBeforeInequality,
+    SumWithoutZeros, DistinctAggregateExpansion, GroupingSetReuse, CteInlining, CteDuplication, OuterJoinSimplification,
+    SingleRowCheckElimination, PredicatePushdown, DisjunctionPushdown, TransitivePredicates, CtePredicatePushdown,
+    SemiJoinConversion, LeftJoinToAntiJoin, EmptyPropagation, LimitPushdown, SortElimination, ValuesFolding,
+    JoinElimination, ExhaustiveJoinSearch, EquivalenceClasses, OrExpansion, AveragePushdown, EagerAggregation,
+    SemiJoinDeduplication, BroadcastJoin, RoundRobinJoin, SkewJoin, NullKeyFilter, RuntimeKeyFilter, RuntimeRangeFilter,
+    CheapSideBuild, CteSinking, DirectDispatch, FilterReordering, CatalogLookup, ParallelSeries, PartialAggregation,
+    RelayAggregation, TopNSort, PartialLimit, PartitionTopN, PartialRanking, WindowToAggregate, ParallelPrefixSum,
+    ZoneMapPruning, RangeFilterFusion, DictionaryFilter, AdaptiveFilterOrder, BandJoin, BitmapSemiJoin, PerfectHashJoin,
+    BuildSideReordering, EmptyBuildShortCircuit, ProbeSideSkipping, NullBuildKeySkipping, ClusteredGrouping,
+    PercentileSelection, PartitionedSortAggregation, ElasticMotionBuffers, VectorizedKernels, SpeculativeEvaluation,
+    DictionaryEvaluation, DateLookupTable, CaseToDictionary, HashedInList,
+]);
+
+impl Rule {
+    /// The cluster version that introduced the rule.
+    pub fn since(self) -> FormatVersion {
+        if FIRST.contains(self) { FormatVersion::FIRST } else { NEWEST }
+    }
+}
