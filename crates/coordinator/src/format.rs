@@ -80,7 +80,7 @@ model::formats! {
     struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
-    call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
-    call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool> }
+    #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
+    #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool> }
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
 }

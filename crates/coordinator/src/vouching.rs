@@ -124,7 +124,7 @@ impl Vouching {
 
 /// Hosts of an earlier build do not know the call.
 fn has_witnesses(state: &ClusterState) -> bool {
-    state.version() >= FormatVersion::SECOND
+    state.version() >= FormatVersion::V2
 }
 
 impl Leader {

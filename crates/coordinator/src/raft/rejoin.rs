@@ -32,6 +32,7 @@ use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const LAPSED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In attempts.
@@ -48,19 +49,12 @@ pub(super) struct Memory {
     pub(super) last: Option<LogId>,
     /// Whether it has no log, though its folder shows that it once had one.
     pub(super) has_lost_log: bool,
-    /// Whether it holds no declaration that a peer is lost.
-    pub(super) expects_both_peers: bool,
 }
 
 impl Memory {
     fn of(image: &Image, had_a_log: bool) -> Memory {
         let last = last_of(image);
-        Memory {
-            vote: image.vote,
-            last,
-            has_lost_log: had_a_log && last.is_none(),
-            expects_both_peers: image.lost.is_none(),
-        }
+        Memory { vote: image.vote, last, has_lost_log: had_a_log && last.is_none() }
     }
 }
 
@@ -166,8 +160,12 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
             Err(_) => return Err(Obstacle::Silent(peer)),
         }
     }
-    if let Some(peer) = excused.filter(|_| heard.iter().any(|(_, memory)| memory.expects_both_peers)) {
-        return Err(Obstacle::Silent(peer));
+    if let Some(lost) = excused
+        && !is_also_declared_lost_by(peers, lost, &heard).await
+    {
+        // Each attempt fetches a whole image.
+        tokio::time::sleep(LAPSED_RETRY_INTERVAL).await;
+        return Err(Obstacle::Silent(lost));
     }
     let mine = Memory::of(&store.image(), had_a_log);
     if would_lose_commits(mine, &heard) {
@@ -189,6 +187,12 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
         }
         None => Ok(Change::Vote(safe_vote(peers.me, mine.vote, &votes))),
     }
+}
+
+/// Whether the remaining peer holds the operator's declaration too.
+async fn is_also_declared_lost_by(peers: &Peers, lost: CoordinatorId, heard: &[(CoordinatorId, Memory)]) -> bool {
+    let [(remaining, _)] = heard else { return false };
+    peers.call(*remaining, &CopyImage, COPY_TIMEOUT).await.is_ok_and(|copy| Image::from(copy).lost == Some(lost))
 }
 
 /// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.
