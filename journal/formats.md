@@ -68,7 +68,6 @@ The same test cuts each sample at every length and overwrites each of its bytes 
 
 - A plan is encoded again for each recipient. Encoding it once would more than repay what numbered fields cost the coordinator.
 - An older build drops the fields that it skipped when it rewrites a record. So a field that matters must wait for the cluster version.
-- The memory budget is in proportion to the input, so a member that sends the longest call, of 64 MiB, can still ask for more than a process's cap.
 - The catalog's stored form includes its two indexes by name, which could be rebuilt instead.
 - Block encodings, the packing of batches and partial aggregates have no fields, and so no golden bytes.
 
@@ -88,3 +87,19 @@ The price is that unreleased forms have no golden bytes, except for calls. Casts
 
 Segments learn of a raise by heartbeat, so asking each site for the version would let the sites of one query disagree about a rule. The job carries the
 version instead. For the same reason, reading a new form counts as news of the raise: otherwise a mirror could be sent a record that it would refuse to log.
+
+## Decoding within the cap
+
+The budget was only in proportion to the input, at 32 to 1. One call of 60 MiB, a VALUES of empty rows, took a segment of release 0.1 to 1,522 MiB against a cap of 256.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed ceiling on each value | Not built. Several calls at once pass it together, and a catalog needs a higher one than a segment could afford. |
+| Decode inside a query's account, where the guard may unwind it | Not built. Calls, logs and manifests have no account, and the size of a job is known only once it is decoded. |
+| The budget asks the guard for room, 256 KiB at a time | Chosen. It is one place, and it goes by the process's real size, so rough estimates for trees and bitmaps are enough. |
+
+That call now fails with 53200. With eight more at once, each of which would fit alone, the segment peaked at 151 MiB.
+`cargo test --workspace --test cluster calls_that_would -- --nocapture` repeats it.
+
+The first MiB of a value is never refused, so that a full process still hears heartbeats. Nothing limits how many calls a member may have open, so a flood of
+small ones that wait is not bounded by this. Nor is what a handler makes of a value afterwards: a job is charged by the size that its sender declares.

@@ -96,7 +96,7 @@ impl Footer {
     }
 
     fn decode(file: &VisibleFile) -> Result<Footer> {
-        let invalid = |error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"));
+        let invalid = |error: codec::CodecError| error.into_sql_error("invalid footer in a table's file");
         let bytes = file.summary.footer.read(&*file.bytes)?;
         let (version, body) = codec::from_prefix::<FormatVersion>(&bytes).map_err(invalid)?;
         version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;

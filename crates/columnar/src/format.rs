@@ -69,9 +69,9 @@ impl Format for BlockEntry {
             .map_err(EncodeError::<W>::write)
     }
 
-    fn decode_list(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Vec<Self>, DecodeError> {
+    fn decode_list(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Vec<Self>, DecodeError> {
         match decoder.bytes()?.as_chunks() {
-            (entries, []) => Ok(entries.iter().map(unpack).collect()),
+            (entries, []) => budget.allocate::<Self>(entries.len()).map(|()| entries.iter().map(unpack).collect()),
             _ => Err(DecodeError::message("a list of blocks is cut short")),
         }
     }

@@ -103,7 +103,7 @@ fn encode(value: &impl Format) -> Result<Vec<u8>> {
 }
 
 fn decode<T: Format>(bytes: Bytes) -> Result<T> {
-    codec::from_bytes(&bytes).map_err(|error| SqlError::corrupted(format!("cannot decode a call: {error}")))
+    codec::from_bytes(&bytes).map_err(|error| error.into_sql_error("cannot decode a call"))
 }
 
 /// Whether the payload is a call of this kind, or its reply. It is tried as both, for the target in `fuzz/`.

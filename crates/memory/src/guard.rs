@@ -90,6 +90,7 @@ pub(crate) fn watch(cap_bytes: usize) {
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
         heap::take_charge();
         refusal::set_hooks();
+        model::codec::set_room_check(has_room_to_decode);
         let shed_above = cap_bytes - margin(cap_bytes);
         let limits = LIMITS.get_or_init(|| ResidentLimits {
             statm,
@@ -139,6 +140,11 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
 /// For what no account covers: whether the process could take so much more, and still have a quarter of its margin.
 pub fn has_room_for(bytes: usize) -> bool {
     LIMITS.get().is_none_or(|limits| excess_after(bytes) <= margin(limits.cap_bytes) / 4 * 3)
+}
+
+/// Decoding stops short of the point at which queries are stopped, so that a huge message costs only its sender.
+fn has_room_to_decode(bytes: usize) -> bool {
+    LIMITS.get().is_none_or(|limits| excess_after(bytes) <= limits.wait_above - limits.shed_above)
 }
 
 #[cold]

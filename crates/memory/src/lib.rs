@@ -11,6 +11,7 @@
 //! | batches between operators, and operators' mistakes | `owners`: the allocator charges each block |
 //! | compiled patterns and the like | `caching`: [`room_to_cache`], or they are not kept |
 //! | copies of one oversize value | `step`: [`make_room`], before they are made |
+//! | messages and records, as they are decoded | nothing: `model::codec` asks the guard for room as they grow |
 //! | syntax trees and plans | `weighing`: measured as they grow |
 //!
 //! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.

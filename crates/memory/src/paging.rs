@@ -104,7 +104,7 @@ impl Slot {
         if crc32fast::hash(&bytes) != self.checksum {
             return Err(io::Error::other("a temporary file failed its checksum"));
         }
-        Ok(codec::from_bytes(&bytes)?)
+        Ok(codec::from_own_bytes(&bytes)?)
     }
 }
 

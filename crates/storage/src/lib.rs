@@ -36,7 +36,7 @@ pub use census::Census;
 pub use disk::Disk;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;
-pub use recovery::{Recovered, watermark_in};
+pub use recovery::{Recovered, predates_first_release, watermark_in};
 pub use scrub::last_scrub;
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;

@@ -111,8 +111,19 @@ impl Reader {
         let mut payload = vec![0; length as usize];
         self.input.read_exact(&mut payload)?;
         codec::from_bytes(&payload).map(Some).map_err(|error| {
-            io::Error::other(format!("the record at byte {start} is intact, but unknown to this build ({error})"))
+            let fault = if error.refusal().is_some() { "cannot be read now" } else { "unknown to this build" };
+            io::Error::other(format!("the record at byte {start} is intact, but {fault} ({error})"))
         })
+    }
+
+    /// Whether the log begins with an intact header in postcard, which builds used before release 0.1. That starts with
+    /// a zero, where every record in CBOR starts as an array.
+    pub fn is_in_postcard(mut self) -> io::Result<bool> {
+        let Some(length @ 1..) = self.skip_frame(&mut |_| {})? else { return Ok(false) };
+        self.input.seek_relative(-i64::from(length))?;
+        let mut first = [0];
+        self.input.read_exact(&mut first)?;
+        Ok(first == [0])
     }
 
     /// Whether the log is sound up to `end`, which its writer has flushed. `pace` is told of each read.

@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 use coordinator::CheckWatermark;
 use interconnect::{CallError, Credentials, Network};
 use model::call::{Address, Call, Lane};
+use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Message, Sampler, Write};
 use model::config::ClusterConfig;
-use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term, TxnId};
+use model::version::FormatVersion;
+use model::{CommitNumber, CoordinatorId, Epoch, HostId, QueryId, SegmentId, Slot, SqlState, Term, TxnId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use protocol::{Declined, Heartbeat, Membership, OpenTransactions, TermRecord, Watermark};
 use testbed::{Cluster, Role, eventually};
@@ -68,7 +70,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         open: OpenTransactions { term: Term(term), ..OpenTransactions::default() },
         horizon: CommitNumber(0),
         live_storages: None,
-        version: model::version::FormatVersion::FIRST,
+        version: FormatVersion::FIRST,
         defers_backfill: false,
         probes: None,
     }
@@ -366,4 +368,66 @@ async fn no_secret_is_in_a_log_a_command_line_a_report_or_a_file_that_others_can
             assert_clean(&path.display().to_string(), &fs::read(&path).unwrap());
         }
     }
+}
+
+/// The call that runs a job, cut short after its plan's first operator: a VALUES of so many rows without columns.
+struct HugeJob {
+    rows: usize,
+}
+
+impl Format for HugeJob {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        encoder.array(3)?.array(8)?;
+        QueryId::sample(&mut Sampler::default()).encode(encoder)?;
+        // The plan, its root, the root's id, and the operator with its number and its columns.
+        encoder.array(3)?.array(5)?.u8(1)?.array(3)?.u8(2)?.array(0)?;
+        // Each empty row is one byte, and decodes to 24.
+        encoder.array(self.rows as u64)?.writer_mut().write_all(&vec![0x80; self.rows]).map_err(EncodeError::<W>::write)
+    }
+
+    fn decode(_: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
+        unreachable!("it is only sent")
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        HugeJob { rows: 0 }
+    }
+}
+
+impl Message for HugeJob {
+    const SINCE: FormatVersion = FormatVersion::FIRST;
+}
+
+impl Call for HugeJob {
+    type Reply = ();
+    const NAME: &'static str = "run_job";
+    const LANE: Lane = Lane::Queries;
+}
+
+#[tokio::test]
+async fn calls_that_would_decode_to_more_than_the_memory_cap_are_refused() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let before = cluster.status().await;
+    let segment = &config.slot_address(HostId(0), Slot(0));
+    let refusal_of = async |rows| match Network::new(credentials.clone()).call(segment, &HugeJob { rows }).await {
+        Err(CallError::Refused(error)) => error.state,
+        other => panic!("{other:?}"),
+    };
+    let alone = refusal_of(60 << 20).await;
+    // Each of these would fit by itself.
+    let together = futures::future::join_all([5 << 20; 8].map(refusal_of)).await;
+    before.assert_within_memory_caps();
+    assert_eq!(alone, SqlState::OUT_OF_MEMORY);
+    assert!(together.iter().all(|state| [SqlState::OUT_OF_MEMORY, SqlState::DATA_CORRUPTED].contains(state)));
+    for process in &before.processes {
+        println!("{:?} on {} peaked at {} MiB", process.role, process.host, process.peak_memory_bytes().unwrap() >> 20);
+    }
+
+    // An honest plan of several megabytes still runs.
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT n, md5(n::text) AS memo FROM generate_series(1, 100) n").await;
+    let list: Vec<_> = (0..40_000).map(|n| format!("'{n:064}'")).collect();
+    assert_eq!(session.value(&format!("SELECT count(*) FROM t WHERE memo NOT IN ({})", list.join(","))).await, "100");
+    before.assert_within_memory_caps();
+    cluster.assert_nothing_panicked();
 }

@@ -52,8 +52,8 @@ impl Format for Members {
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
         Ok(match SentMembers::decode(decoder, budget)? {
             SentMembers::None => Members::None,
-            SentMembers::Bitmap { first_word, words } => Members::Bitmap { first_word, words: words.expand()? },
-            SentMembers::Bloom(words) => Members::Bloom(words.expand()?),
+            SentMembers::Bitmap { first_word, words } => Members::Bitmap { first_word, words: words.expand(budget)? },
+            SentMembers::Bloom(words) => Members::Bloom(words.expand(budget)?),
             SentMembers::Any => Members::Any,
         })
     }
@@ -80,10 +80,11 @@ impl SparseWords {
     }
 
     /// Each word was sent as a bit at least, so the result is at most 64 times as large as the input.
-    fn expand(self) -> Result<Vec<u64>, DecodeError> {
+    fn expand(self, budget: &mut Budget) -> Result<Vec<u64>, DecodeError> {
         if self.length.div_ceil(8) > self.used.len() {
             return Err(DecodeError::message("a key filter is cut short"));
         }
+        budget.make_room(self.length * size_of::<u64>())?;
         let mut words = vec![0; self.length];
         for (place, value) in BitIndexIterator::new(&self.used, 0, self.length).zip(self.values.as_chunks().0) {
             words[place] = u64::from_le_bytes(*value);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Batch, ColumnNumber, Result, SqlError, Value};
+use model::{Batch, ColumnNumber, Result, Value};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
@@ -84,7 +84,7 @@ impl Sketch {
         let footer = Footer::load(file)?;
         if let Some(extent) = footer.sketch {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
-                .map_err(|error| SqlError::corrupted(format!("invalid statistics in a table's file: {error}")));
+                .map_err(|error| error.into_sql_error("invalid statistics in a table's file"));
         }
         let mut reader = BlockReader::default();
         let stored = file.summary.columns()?;

@@ -130,14 +130,28 @@ pub(super) fn encode_items<'a, T: Format + 'a, W: Write>(
 
 pub(super) fn decode_items<T: Format>(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Vec<T>, DecodeError> {
     let length = array_length(decoder)?;
-    budget.allocate::<T>(length)?;
     budget.descend(|budget| {
+        budget.allocate::<T>(length)?;
         let mut items = Vec::with_capacity(length);
         for _ in 0..length {
             items.push(T::decode(decoder, budget)?);
         }
         Ok(items)
     })
+}
+
+/// Decodes the items of a tree, and makes room for moving them into it. Its nodes may be half empty, and a persistent
+/// tree's first node has its full size however few items there are.
+fn decode_tree<T: Format, C: FromIterator<T>>(
+    decoder: &mut Decoder<'_>,
+    budget: &mut Budget,
+) -> Result<C, DecodeError> {
+    const ITEMS_PER_NODE: usize = 64;
+    let items = decode_items::<T>(decoder, budget)?;
+    if !items.is_empty() {
+        budget.make_room((2 * items.len()).max(ITEMS_PER_NODE) * size_of::<T>())?;
+    }
+    Ok(C::from_iter(items))
 }
 
 impl<T: Format> Format for Vec<T> {
@@ -168,7 +182,9 @@ impl<T: Format> Format for Arc<[T]> {
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        T::decode_list(decoder, budget).map(Arc::from)
+        let items = T::decode_list(decoder, budget)?;
+        budget.make_room(size_of_val(items.as_slice()))?;
+        Ok(Arc::from(items))
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
@@ -206,7 +222,7 @@ macro_rules! collection {
             }
 
             fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-                decode_items::<T>(decoder, budget).map(Self::from_iter)
+                decode_tree::<T, Self>(decoder, budget)
             }
 
             fn sample(sampler: &mut Sampler) -> Self {
@@ -239,7 +255,7 @@ macro_rules! map {
             }
 
             fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-                decode_items::<(K, V)>(decoder, budget).map(Self::from_iter)
+                decode_tree::<(K, V), Self>(decoder, budget)
             }
 
             fn sample(sampler: &mut Sampler) -> Self {

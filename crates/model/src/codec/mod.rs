@@ -8,6 +8,7 @@
 //! Invariant: decoding skips unknown fields and refuses unknown variants. Whatever the bytes, it ends without a panic,
 //! and within a [`Budget`] of depth and memory.
 
+mod budget;
 mod containers;
 mod declare;
 mod golden;
@@ -23,6 +24,7 @@ pub use minicbor::decode::Error as DecodeError;
 pub use minicbor::encode::Write;
 pub use minicbor::{self, Decoder, Encoder};
 
+pub use self::budget::{Budget, set_room_check};
 #[doc(hidden)]
 pub use self::declare::{Field, note_version, require, unknown_variant_is_fatal};
 #[doc(hidden)]
@@ -81,50 +83,6 @@ pub trait Message: Format {
     const SINCE: FormatVersion;
 }
 
-/// Limits what decoding one value may take, so that hostile bytes can exhaust neither the stack nor the heap.
-pub struct Budget {
-    bytes: usize,
-    depth: usize,
-}
-
-impl Budget {
-    /// The binder nests 1,000 levels at most, and planning turns each into a few operators or expressions.
-    const MAX_DEPTH: usize = 16_000;
-    /// The densest real input is a list of empty lists, in which each byte becomes 24.
-    const BYTES_PER_INPUT_BYTE: usize = 32;
-    const BYTES_FOR_ANY_INPUT: usize = 4 << 20;
-    const LEVELS_PER_STACK_CHECK: usize = 8;
-    const STACK_RED_ZONE_BYTES: usize = 256 << 10;
-
-    fn for_input(input: &[u8]) -> Budget {
-        Budget { bytes: Self::BYTES_FOR_ANY_INPUT + input.len().saturating_mul(Self::BYTES_PER_INPUT_BYTE), depth: 0 }
-    }
-
-    /// Accounts for `count` values on the heap, before they are allocated.
-    #[inline]
-    pub fn allocate<T>(&mut self, count: usize) -> Result<(), DecodeError> {
-        let left = self.bytes.checked_sub(count.saturating_mul(size_of::<T>()));
-        self.bytes = left.ok_or_else(|| DecodeError::message("the value would take too much memory"))?;
-        Ok(())
-    }
-
-    /// Decodes the contents of a list or a pointer. A recursive type has to pass through one of those.
-    #[inline]
-    fn descend<T>(&mut self, decode: impl FnOnce(&mut Budget) -> Result<T, DecodeError>) -> Result<T, DecodeError> {
-        if self.depth == Self::MAX_DEPTH {
-            return Err(DecodeError::message("the value is nested too deeply"));
-        }
-        self.depth += 1;
-        let decoded = if self.depth.is_multiple_of(Self::LEVELS_PER_STACK_CHECK) {
-            stacker::maybe_grow(Self::STACK_RED_ZONE_BYTES, 8 * Self::STACK_RED_ZONE_BYTES, || decode(self))
-        } else {
-            decode(self)
-        };
-        self.depth -= 1;
-        decoded
-    }
-}
-
 /// Says why a value could not be encoded or decoded.
 #[derive(Debug)]
 pub struct CodecError {
@@ -138,7 +96,12 @@ impl CodecError {
         CodecError { message: refusal.as_ref().map_or_else(|| error.to_string(), SqlError::to_string), refusal }
     }
 
-    /// The error for a client, if the value is sound but this process may not handle it now.
+    /// Takes the bytes for damaged, unless they were refused for want of memory.
+    pub fn into_sql_error(self, problem: &str) -> SqlError {
+        self.refusal().unwrap_or_else(|| SqlError::corrupted(format!("{problem}: {self}")))
+    }
+
+    /// The error for a client, if the value may be sound but this process cannot handle it now.
     pub fn refusal(&self) -> Option<SqlError> {
         self.refusal.clone()
     }
@@ -218,7 +181,17 @@ fn measure(value: &impl Format) -> (usize, Result<(), CodecError>) {
 
 /// Decodes a value that fills `bytes` exactly.
 pub fn from_bytes<T: Format>(bytes: &[u8]) -> Result<T, CodecError> {
-    match from_prefix(bytes)? {
+    whole(from_prefix(bytes)?)
+}
+
+/// The same for a value that this process has itself paged out. It was in memory before, and its reader may be writing
+/// the log, so it is not refused when memory is short.
+pub fn from_own_bytes<T: Format>(bytes: &[u8]) -> Result<T, CodecError> {
+    whole(decode(bytes, Budget::for_own(bytes))?)
+}
+
+fn whole<T>(decoded: (T, &[u8])) -> Result<T, CodecError> {
+    match decoded {
         (value, []) => Ok(value),
         _ => Err(CodecError { message: "bytes are left over".to_owned(), refusal: None }),
     }
@@ -226,8 +199,12 @@ pub fn from_bytes<T: Format>(bytes: &[u8]) -> Result<T, CodecError> {
 
 /// Decodes the value at the start of `bytes`, and returns what follows it too.
 pub fn from_prefix<T: Format>(bytes: &[u8]) -> Result<(T, &[u8]), CodecError> {
+    decode(bytes, Budget::for_input(bytes))
+}
+
+fn decode<T: Format>(bytes: &[u8], mut budget: Budget) -> Result<(T, &[u8]), CodecError> {
     let mut decoder = Decoder::new(bytes);
-    let value = T::decode(&mut decoder, &mut Budget::for_input(bytes)).map_err(|error| CodecError::of(&error))?;
+    let value = T::decode(&mut decoder, &mut budget).map_err(|error| CodecError::of(&error))?;
     Ok((value, &bytes[decoder.position()..]))
 }
 

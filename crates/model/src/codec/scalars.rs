@@ -13,7 +13,7 @@ use super::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler,
 
 /// Implements [`Format`] from three expressions: one encodes, one decodes, and one makes a sample from a number.
 macro_rules! scalar {
-    ($ty:ty, |$value:ident, $encoder:ident| $encode:expr, |$decoder:ident| $decode:expr, |$n:ident| $sample:expr
+    ($ty:ty, |$value:ident, $encoder:ident| $encode:expr, |$decoder:ident $(, $budget:ident)?| $decode:expr, |$n:ident| $sample:expr
      $(, unset $unset:expr)?) => {
         impl Format for $ty {
             #[inline]
@@ -23,7 +23,8 @@ macro_rules! scalar {
             }
 
             #[inline]
-            fn decode($decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
+            fn decode($decoder: &mut Decoder<'_>, _budget: &mut Budget) -> Result<Self, DecodeError> {
+                $(let $budget = _budget;)?
                 $decode
             }
 
@@ -55,22 +56,35 @@ scalar!(i64, |value, e| e.i64(*value), |d| d.i64(), |n| -i64::from(n), unset 0);
 scalar!(i128, |value, e| e.i128(*value), |d| d.i128(), |n| -i128::from(n) << 64);
 scalar!(f64, |value, e| e.f64(*value), |d| d.f64(), |n| n.into());
 scalar!(NonZeroU32, |value, e| e.u32(value.get()), |d| d.decode(), |n| NonZeroU32::MIN.saturating_add(n.into()));
-scalar!(String, |value, e| e.str(value), |d| d.str().map(String::from), |n| format!("s{n}"), unset String::new());
-scalar!(Arc<str>, |value, e| e.str(value), |d| d.str().map(Arc::from), |n| format!("s{n}").into());
-scalar!(Bytes, |value, e| e.bytes(value), |d| d.bytes().map(Bytes::copy_from_slice), |n| vec![n].into());
+scalar!(String, |value, e| e.str(value), |d, budget| with_room(d.str()?, budget).map(String::from), |n| format!("s{n}"), unset String::new());
+scalar!(Arc<str>, |value, e| e.str(value), |d, budget| with_room(d.str()?, budget).map(Arc::from), |n| format!("s{n}")
+    .into());
+scalar!(Bytes, |value, e| e.bytes(value), |d, budget| with_room(d.bytes()?, budget).map(Bytes::copy_from_slice), |n| {
+    vec![n].into()
+});
 scalar!(
     PathBuf,
     |value, e| e.bytes(value.as_os_str().as_bytes()),
-    |d| Ok(std::ffi::OsStr::from_bytes(d.bytes()?).into()),
+    |d, budget| Ok(std::ffi::OsStr::from_bytes(with_room(d.bytes()?, budget)?).into()),
     |n| format!("s{n}").into()
 );
 // A bitmap is in Roaring's portable format, which is specified apart from any library.
-scalar!(
-    RoaringBitmap,
-    |value, e| encode_bitmap(value, e),
-    |d| RoaringBitmap::deserialize_from(d.bytes()?).map_err(DecodeError::message),
-    |n| RoaringBitmap::from([n.into()])
-);
+scalar!(RoaringBitmap, |value, e| encode_bitmap(value, e), |d, budget| decode_bitmap(d.bytes()?, budget), |n| {
+    RoaringBitmap::from([n.into()])
+});
+
+/// Makes room for a copy of this part of the input.
+#[inline]
+fn with_room<'a, T: ?Sized>(part: &'a T, budget: &mut Budget) -> Result<&'a T, DecodeError> {
+    budget.make_room(size_of_val(part)).map(|()| part)
+}
+
+fn decode_bitmap(bytes: &[u8], budget: &mut Budget) -> Result<RoaringBitmap, DecodeError> {
+    // A container takes six bytes of input at least, and about fifty of memory besides its contents.
+    let containers = (bytes.len() / 6).min(1 << 16);
+    budget.make_room(bytes.len() + 50 * containers)?;
+    RoaringBitmap::deserialize_from(bytes).map_err(DecodeError::message)
+}
 
 fn encode_bitmap<W: Write>(bitmap: &RoaringBitmap, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
     struct Adapter<'a, W>(&'a mut W);
@@ -117,8 +131,8 @@ impl Format for u8 {
         encoder.bytes(items).map(drop)
     }
 
-    fn decode_list(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Vec<u8>, DecodeError> {
-        decoder.bytes().map(<[u8]>::to_vec)
+    fn decode_list(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Vec<u8>, DecodeError> {
+        with_room(decoder.bytes()?, budget).map(<[u8]>::to_vec)
     }
 }
 

@@ -77,7 +77,7 @@ async fn receive(local: &SiteContext, channel: Channel, from: &[Site], mut take:
 }
 
 fn garbled(error: codec::CodecError) -> SqlError {
-    SqlError::internal(format!("a run-time filter is garbled: {error}"))
+    error.refusal().unwrap_or_else(|| SqlError::internal(format!("a run-time filter is garbled: {error}")))
 }
 
 impl ReadyFilter {
