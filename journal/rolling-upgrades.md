@@ -82,4 +82,4 @@ that were shared with other work (a load average near 120). So the waits say lit
 - Overlapping write transactions of over 2 s, or one that is left open, hold a drain up for as long as they last.
 - Real machines have the steps but no program that takes them, and all this has run only on one machine.
 - No test drops an old version from the range, since there is none to drop. That will need old files to be rewritten first.
-- Folders from before release 0.1 are refused, with a message that wrongly calls the build too old: their formats had higher numbers.
+- Release 0.1 calls itself too old for an earlier folder, whose formats had higher numbers. Later builds know such a folder by the first record of a segment's log, and say so before they start anything.

@@ -93,7 +93,23 @@ The soak is `python bench/robustness/faults --soak 2 --only 'pause_process coord
 How long commits stop in the scenario depends on whether the manifests get through before the rows fill the link. On 2ae11d2 they did, and it failed only because 7 statements were run again.
 
 Commits get a connection's fair share and no priority, and backfill does not yield beyond its rate. Marking packets would do nothing in a plain first-in, first-out queue such as this one, and backfill was about 4 flows in 20, so neither was built.
-So a manifest of several megabytes on such a link would still hold commits for over a minute. The other price is that a query whose last message is really lost may take 60 s to fail on a busy cluster, where it took 10.
+The price is that a query whose last message is really lost may take 60 s to fail on a busy cluster, where it took 10.
+
+### A large manifest
+
+With one connection's share, a manifest of several megabytes still held commits for minutes. Small files live in the log, so 8 MiB is easily reached.
+`bench/robustness/large_manifest.py` pauses a mirror whose manifest is 6.6 MB, on a link of 12 Mbit/s that 20 other connections keep full.
+
+| Option | First commit after the failure, one run each on a busy machine |
+| --- | --- |
+| One connection, as in release 0.1 | 184 s |
+| **16 connections, in pieces of 128 KiB** | 25 s |
+| Compress it | Not built. Its bulk is column files, which are compressed already. |
+| Let a mirror take writes before it has the manifest | Not built. |
+
+The last would make the wait independent of the size. But a commit would then be acknowledged while only one copy could apply it, and the argument in
+[protocol.md](../docs/protocol.md) would have to be made again. So the wait still grows with the manifest: by proportion, it would pass 60 s on that link at 15 to 20 MB.
+Until the cluster version is 2, the pieces are the whole chunks of 1 MiB that release 0.1 serves, which gains less.
 
 ## A link that dies after its partition has healed
 

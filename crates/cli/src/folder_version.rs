@@ -6,8 +6,8 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use model::Result;
 use model::version::{self, FormatVersion};
+use model::{Result, SqlError, SqlState};
 
 use crate::folder::names_in;
 
@@ -16,16 +16,25 @@ const PREFIX: &str = "format-version-";
 /// Refuses a host's folder that this build does not support, and a folder of hosts that holds one. Changes nothing.
 pub fn check(dir: &Path) -> anyhow::Result<()> {
     let names = names_in(dir)?;
-    if let Some(found) = newest_among(&names) {
-        return Ok(version::check(dir.display(), found)?);
-    }
-    for inner in names.iter().map(|name| dir.join(name)) {
-        // A host's folder that cannot be listed is refused when that host starts.
-        if let Some(found) = newest_among(&names_in(&inner).unwrap_or_default()) {
-            version::check(inner.display(), found)?;
+    check_host(dir, &names)?;
+    if newest_among(&names).is_none() {
+        for inner in names.iter().map(|name| dir.join(name)) {
+            // A host's folder that cannot be listed is refused when that host starts.
+            check_host(&inner, &names_in(&inner).unwrap_or_default())?;
         }
     }
     Ok(())
+}
+
+fn check_host(dir: &Path, names: &[String]) -> Result<()> {
+    // The lack of a marker would not show this, since a new or restored folder has none until its cluster has started.
+    if names.iter().any(|name| name.starts_with("segment-") && segment::predates_first_release(&dir.join(name))) {
+        let problem = format!("{} was written before release 0.1, and no release can read it", dir.display());
+        return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem).hint(
+            "Nothing was changed. Copy its tables out with the build that wrote it, and load them into a new cluster.",
+        ));
+    }
+    newest_among(names).map_or(Ok(()), |found| version::check(dir.display(), found))
 }
 
 /// Once this has returned, no build that lacks `wanted` will start on the folder. A folder's version never falls.

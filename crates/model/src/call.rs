@@ -12,6 +12,8 @@ pub enum Lane {
     Control,
     /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
     Log,
+    /// One of the connections over which a large manifest is fetched, while commits wait.
+    Manifest(u8),
     /// Whole files.
     Files,
     /// Plans, and their cancellation.

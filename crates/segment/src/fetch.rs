@@ -6,12 +6,13 @@
 //! Invariant: memory holds one chunk for each of a few transfers, and a file is kept only if its checksum is right.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryStreamExt};
 use model::call::Lane;
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -19,8 +20,8 @@ use protocol::Place;
 use storage::{Draft, FileId, FileRecord, Recovered, Store};
 use tokio::sync::Semaphore;
 
-use crate::blocking;
 use crate::peers::{CHUNK_BYTES, Peers};
+use crate::{blocking, stripes};
 
 const TRANSFERS_AT_ONCE: usize = 3;
 /// Files up to this size take turns of their own, so that a small commit never queues behind a load.
@@ -81,15 +82,12 @@ impl Fetcher {
     /// Reads another copy's log by way of the disk.
     pub async fn manifest_of(&self, place: Place) -> Result<Option<Recovered>> {
         let mut draft = self.new_draft().await?;
-        loop {
-            let chunk = self.peers.log_chunk(place, draft.length()).await?;
-            let is_last = chunk.len() < CHUNK_BYTES;
-            draft = self.append(draft, chunk).await?;
-            if is_last {
-                let store = self.store.clone();
-                return blocking(move || Recovered::from_log(draft.path(), &store)).await;
-            }
+        let mut pieces = pin!(stripes::read(|piece| self.peers.log_piece(place, piece)));
+        while let Some(piece) = pieces.try_next().await? {
+            draft = self.append(draft, piece).await?;
         }
+        let store = self.store.clone();
+        blocking(move || Recovered::from_log(draft.path(), &store)).await
     }
 
     async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
@@ -134,8 +132,11 @@ impl Fetcher {
     }
 
     async fn append(&self, mut draft: Draft, chunk: Bytes) -> Result<Draft> {
+        let chunks_begun = |draft: &Draft| draft.length().div_ceil(CHUNK_BYTES as u64);
+        let before = chunks_begun(&draft);
         let draft = blocking(move || Ok(draft.append(&chunk).map(|()| draft)?)).await?;
-        self.chunks.fetch_add(1, Ordering::Relaxed);
+        // A manifest comes in pieces that are smaller than a chunk.
+        self.chunks.fetch_add(chunks_begun(&draft) - before, Ordering::Relaxed);
         Ok(draft)
     }
 }

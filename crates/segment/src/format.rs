@@ -22,7 +22,7 @@ model::formats! {
 
     call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
-    call ReadLog { 0 => segment: SegmentId, 1 => offset: u64 }
+    call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     call Probe {}
     call BandwidthProbe(0 => bytes: Bytes)
 }

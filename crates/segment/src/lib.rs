@@ -26,6 +26,7 @@ mod peers;
 mod probes;
 mod server;
 mod statements;
+mod stripes;
 mod traffic;
 mod upkeep;
 
@@ -43,6 +44,7 @@ use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Compact, Heartbeat, Place, Prepare};
 use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 
+pub use storage::predates_first_release;
 pub use storage::{Identity, last_scrub, watermark_in};
 
 use crate::mirroring::{Mirror, Offer};

@@ -21,11 +21,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::blocking;
 use crate::server::check_segment;
+use crate::stripes::{self, Piece};
 
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
 /// A read is given up after this long without any data, however long the whole of it takes.
 const READ_SILENCE: Duration = Duration::from_secs(5);
+const ATTEMPTS_AT_A_PIECE: usize = 4;
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
@@ -46,6 +48,8 @@ impl Call for ReadFile {
 pub struct ReadLog {
     pub(crate) segment: SegmentId,
     pub(crate) offset: u64,
+    /// Asks for less than a whole chunk.
+    pub(crate) length: Option<usize>,
 }
 
 impl Call for ReadLog {
@@ -70,7 +74,8 @@ pub async fn read_log(store: Arc<Store>, call: ReadLog) -> Result<Bytes> {
         // A log that cannot be written may still be worth reading.
         let _ = timeout(FLUSH_PATIENCE, store.flushed()).await;
     }
-    blocking(move || store.read_log(call.offset, CHUNK_BYTES)).await
+    let length = call.length.unwrap_or(CHUNK_BYTES).min(CHUNK_BYTES);
+    blocking(move || store.read_log(call.offset, length)).await
 }
 
 pub struct Peers {
@@ -114,10 +119,13 @@ impl Peers {
 
     /// Whether any part of a file or a manifest has arrived within the last `period`.
     pub fn is_receiving(&self, period: Duration) -> bool {
-        self.places().into_iter().any(|place| {
-            let address = self.config.slot_address(place.host, place.slot);
-            [Lane::Log, Lane::Files].into_iter().any(|lane| self.network.is_receiving(&address, lane, period))
-        })
+        let lanes = || stripes::lanes().chain([Lane::Files]);
+        self.places().into_iter().any(|place| self.is_receiving_from(place, lanes(), period))
+    }
+
+    fn is_receiving_from(&self, place: Place, mut lanes: impl Iterator<Item = Lane>, period: Duration) -> bool {
+        let address = self.config.slot_address(place.host, place.slot);
+        lanes.any(|lane| self.network.is_receiving(&address, lane, period))
     }
 
     /// As much of `offset..end` as one call reads.
@@ -127,8 +135,24 @@ impl Peers {
         if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
     }
 
-    pub async fn log_chunk(&self, place: Place, offset: u64) -> Result<Bytes> {
-        self.read(place, ReadLog::LANE, &ReadLog { segment: self.segment, offset }).await
+    /// On a full network one connection of many may fail to open or fall silent. That must not undo the others' work, so
+    /// the piece is asked for again while they are receiving.
+    pub async fn log_piece(&self, place: Place, Piece { offset, length, lane }: Piece) -> Result<Bytes> {
+        let call = ReadLog { segment: self.segment, offset, length: Some(length).filter(|it| *it < CHUNK_BYTES) };
+        let attempts = async {
+            for _ in 1..ATTEMPTS_AT_A_PIECE {
+                match self.read(place, lane, &call).await {
+                    Err(_) if lane != Lane::Log && self.is_receiving_from(place, stripes::lanes(), READ_SILENCE) => {}
+                    result => return result,
+                }
+            }
+            self.read(place, lane, &call).await
+        };
+        tokio::select! {
+            biased;
+            () = self.dismissal(place) => Err(SqlError::interrupted("the primary was replaced")),
+            result = attempts => result,
+        }
     }
 
     /// For a scan that meets a damaged block. Scans run on the executor's threads, which may block.

@@ -183,6 +183,25 @@ async fn a_busy_cluster_goes_forward_back_and_forward_and_after_the_raise_refuse
 }
 
 #[tokio::test]
+async fn a_folder_from_before_the_first_release_is_refused_as_such_and_left_as_it_was() {
+    /// The first frame of a log that commit 2ae11d2 wrote.
+    const OLD_HEADER: &[u8] = b"\x0c\0\0\0\x20\x12\xdd\xcd\xdb\xaf\xe6\x3f\0\x03\xcf\xa0\xd8\xd9\xd0\x9c\x84\xac\x3e\0";
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    cluster.down().await;
+    let dir = &cluster.dir();
+    fs::write(dir.join("h1/segment-1/log"), OLD_HEADER).unwrap();
+    let before = contents(dir);
+    let as_host = ["host", "--name=h1", &format!("--config={}", dir.join("cluster.toml").display())];
+    for (dir, arguments) in [(dir, &["up", "--detach"][..]), (dir, &["upgrade"]), (&dir.join("h1"), &as_host)] {
+        let refusal = run(LEDGERLINE, dir, arguments).await.unwrap_err();
+        assert!(refusal.contains("was written before release 0.1"), "{refusal}");
+    }
+    assert!(contents(dir) == before, "the folder was changed");
+    // So that the cluster can be cleaned up.
+    fs::remove_file(dir.join("h1/segment-1/log")).unwrap();
+}
+
+#[tokio::test]
 async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_no_history() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let before = cluster.status().await;

@@ -1,0 +1,91 @@
+//! Reads another copy's log over many connections at once.
+//!
+//! A segment's commits wait until its new mirror has the manifest. A full link gives each connection an equal share, and
+//! queries have one to every segment, so a single connection may get a twentieth. The log is therefore read in stripes,
+//! which together get about as much as all the rest. The log's chain of hashes vouches for the reassembled whole.
+//!
+//! Invariant: pieces come out in order, up to the first that is short, and at most [`STRIPES`] are held at once.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use model::Result;
+use model::call::Lane;
+use model::version::{self, FormatVersion};
+
+use crate::peers::CHUNK_BYTES;
+
+const STRIPES: u8 = 16;
+const PIECE_BYTES: usize = 128 << 10;
+
+pub struct Piece {
+    pub offset: u64,
+    pub length: usize,
+    pub lane: Lane,
+}
+
+/// Every lane on which a piece may arrive.
+pub fn lanes() -> impl Iterator<Item = Lane> {
+    (0..STRIPES).map(Lane::Manifest).chain([Lane::Log])
+}
+
+/// The first piece is read by itself. Asking for it makes the peer write a fresh checkpoint, and a small log ends there
+/// without opening any connection.
+pub fn read<F>(read_piece: impl Fn(Piece) -> F) -> impl Stream<Item = Result<Bytes>>
+where
+    F: Future<Output = Result<Bytes>>,
+{
+    // Release 0.1 serves only whole chunks.
+    let length = if version::allows(FormatVersion::V2) { PIECE_BYTES } else { CHUNK_BYTES };
+    let first = read_piece(Piece { offset: 0, length, lane: Lane::Log });
+    let piece = move |number: u64| {
+        let lane = Lane::Manifest((number % u64::from(STRIPES)) as u8);
+        read_piece(Piece { offset: number * length as u64, length, lane })
+    };
+    let pieces = stream::once(first).chain(stream::iter(1..).map(piece).buffered(STRIPES.into()));
+    stream::unfold(Some(Box::pin(pieces)), move |pieces| async move {
+        let mut pieces = pieces?;
+        let piece = pieces.next().await?;
+        let is_last = !piece.as_ref().is_ok_and(|bytes| bytes.len() == length);
+        Some((piece, (!is_last).then_some(pieces)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::collections::HashMap;
+
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    /// Checks that the log arrives whole, and returns the bytes that each lane carried.
+    async fn loads_of_lanes(log_bytes: usize) -> HashMap<Lane, usize> {
+        let log: Bytes = (0..log_bytes).map(|position| (position % 251) as u8).collect();
+        let loads = RefCell::new(HashMap::new());
+        let serve = async |Piece { offset, length, lane }| {
+            let start = log_bytes.min(offset as usize);
+            let piece = log.slice(start..log_bytes.min(start + length));
+            *loads.borrow_mut().entry(lane).or_default() += piece.len();
+            // Later pieces overtake earlier ones.
+            for _ in 0..7 - start / length % 7 {
+                tokio::task::yield_now().await;
+            }
+            Ok(piece)
+        };
+        let pieces: Vec<_> = read(|piece| serve(piece)).try_collect().await.unwrap();
+        assert!(pieces.concat() == log);
+        loads.into_inner()
+    }
+
+    #[tokio::test]
+    async fn a_large_log_is_spread_over_the_connections_and_a_small_one_opens_none() {
+        for log_bytes in [8 << 20, (8 << 20) + 1] {
+            let loads = loads_of_lanes(log_bytes).await;
+            assert!(loads.values().all(|&bytes| bytes <= log_bytes / 15), "{loads:?}");
+        }
+        for log_bytes in [0, PIECE_BYTES - 1] {
+            assert_eq!(loads_of_lanes(log_bytes).await, HashMap::from([(Lane::Log, log_bytes)]));
+        }
+    }
+}
