@@ -118,7 +118,7 @@ impl Reader {
 
     /// Whether the log begins with an intact header in postcard, which builds used before release 0.1. That starts with
     /// a zero, where every record in CBOR starts as an array.
-    pub fn is_in_postcard(mut self) -> io::Result<bool> {
+    pub fn begins_in_postcard(mut self) -> io::Result<bool> {
         let Some(length @ 1..) = self.skip_frame(&mut |_| {})? else { return Ok(false) };
         self.input.seek_relative(-i64::from(length))?;
         let mut first = [0];

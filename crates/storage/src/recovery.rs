@@ -159,7 +159,7 @@ pub fn watermark_in(folder: &Path, identity: Identity) -> Result<Option<Watermar
 
 /// Whether a copy's folder was written before release 0.1. A log that is damaged or cannot be read says nothing.
 pub fn predates_first_release(folder: &Path) -> bool {
-    matches!(open(&folder.join("log")).map(|log| log.map(Reader::is_in_postcard)), Ok(Some(Ok(true))))
+    matches!(open(&folder.join("log")).map(|log| log.map(Reader::begins_in_postcard)), Ok(Some(Ok(true))))
 }
 
 /// `None` if there is no log.
