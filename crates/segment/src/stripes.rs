@@ -73,7 +73,7 @@ mod tests {
             }
             Ok(piece)
         };
-        let pieces: Vec<_> = read(|piece| serve(piece)).try_collect().await.unwrap();
+        let pieces: Vec<_> = read(serve).try_collect().await.unwrap();
         assert!(pieces.concat() == log);
         loads.into_inner()
     }
