@@ -1,6 +1,6 @@
 //! Declares a request that one process can make of another. The interconnect carries it.
 
-use crate::codec::{Format, Message, Samples};
+use crate::codec::{Format, Message};
 
 /// `host:port`.
 pub type Address = String;
@@ -12,6 +12,8 @@ pub enum Lane {
     Control,
     /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
     Log,
+    /// One of the connections over which a large manifest is fetched, while commits wait.
+    Manifest(u8),
     /// Whole files.
     Files,
     /// Plans, and their cancellation.
@@ -28,11 +30,4 @@ pub trait Call: Message + Send + 'static {
     const LANE: Lane;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
-}
-
-impl Samples {
-    /// Adds the call's name, and a sample of its reply.
-    pub fn add_call<C: Call>(&mut self) {
-        self.add::<C::Reply>(&format!("reply to \"{}\"", C::NAME), "", 0);
-    }
 }
