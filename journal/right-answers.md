@@ -186,3 +186,27 @@ A release build of `e886dbc` ran 110 rounds on each of 6 VMs of 8 cores, from se
 329,320 statements agreed, of which 271,979 were queries, and none gave other rows. The one finding was a timeout, in seed 5005031, which has not been looked into.
 One error of Ledgerline's alone was tolerated, and 137 statements depended on the order of evaluation or analysis. A second batch, from seed 5100000, was stopped
 within about a minute to free the machines, with no finding, and is not counted. The cap on a link's back-off (`eaae187`) came later and was not fuzzed.
+
+## Overflows that only Ledgerline raises
+
+Six findings of the long runs were overflows. Four were in a subquery in FROM whose rows a join did not need, and two were products of over 38 digits.
+
+1. **Run the statement again, exactly**, as is done for [subqueries](subqueries.md) in expressions. Not built. In three of the four, both sides of a join
+   can be computed first, and PostgreSQL happened to start with the empty one. Either side may be the one that overflows, so no one plan is the exact one.
+   The fourth (seed 1505077) could be avoided by computing a select list above the joins, which PostgreSQL does and SQL does not ask for.
+2. **Accept 22003 and 22008.** That would hide any spurious overflow.
+3. **Have PostgreSQL show the overflow in that statement.** This stayed, in `fuzz/overflow.rs`. PostgreSQL computes each subquery in FROM by itself,
+   and runs the statement with `+`, `-` and `*` that fail beyond 38 digits. It must raise the same SQLSTATE with the same message.
+
+This makes the fuzzer accept statements that it used to report. Each is printed, and counted in the summary line.
+A subquery in an expression is never excused, nor is a division by zero or an overflow in a column that the statement does not name.
+The digits are counted as PostgreSQL prints them, with trailing zeros: the product of seed 1521051 has 35 before its point and four zeros after.
+
+A shard with a finding used to stop before it looked for panics and passed memory caps, and now always looks. A timeout is still a finding.
+It now says whether the plan's operators were making rows, and how long the statement takes under default settings.
+
+## The rewrites that had no switch
+
+Five methods of decorrelation and four fast paths of sorting and grouping became rules, and `subquery_after_limit` is one again.
+[rules.md](../docs/rules.md#what-is-not-a-rule) says why the rest are not. Without `subquery_after_limit`, the fuzzer's pattern for it tries every pair of rows,
+which is what timed out before. So while that rule is disabled, the pattern takes a small table, as the fuzzer's other joins without an equality do.

@@ -35,12 +35,21 @@ fn is_null(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(Value::Null, _))
 }
 
-fn folded(expr: &Expr, clock: &Clock) -> Option<Expr> {
+fn is_foldable(expr: &Expr) -> bool {
     let is_leaf = matches!(expr, Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..));
-    if is_leaf || !expr.children().into_iter().all(is_literal) || expr.is_volatile() {
-        return None;
-    }
-    if !clock.rules.is_enabled(Rule::ConstantFolding) {
+    !is_leaf && expr.children().into_iter().all(is_literal) && !expr.is_volatile()
+}
+
+/// Whether it holds a constant such as `1/0`. PostgreSQL computes that before it finds the value to be unneeded, so a
+/// NULL beside it, or a later operand of AND or OR, must not hide the error.
+fn has_failing_constant(expr: &Expr, clock: &Clock) -> bool {
+    let mut fails = false;
+    expr.visit(&mut |part| fails = fails || is_foldable(part) && constant_value(part, clock).is_err());
+    fails
+}
+
+fn folded(expr: &Expr, clock: &Clock) -> Option<Expr> {
+    if !is_foldable(expr) || !clock.rules.is_enabled(Rule::ConstantFolding) {
         return None;
     }
     match constant_value(expr, clock).ok()? {
@@ -59,8 +68,8 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
     let rules = &clock.rules;
     match expr {
         Expr::Not(operand) if has_negation(&operand) && rules.try_fire(Rule::NegationPushdown) => negate(*operand),
-        Expr::And(parts) => simplify_connective(parts, false, rules),
-        Expr::Or(parts) => factor(simplify_connective(parts, true, rules), rules),
+        Expr::And(parts) => simplify_connective(parts, false, clock),
+        Expr::Or(parts) => factor(simplify_connective(parts, true, clock), rules),
         Expr::Cast { input, to, .. } if input.ty() == to && rules.try_fire(Rule::CastUnwrapping) => *input,
         Expr::IsNull(operand) => match *operand {
             Expr::Cast { input, to, .. }
@@ -73,12 +82,16 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
         Expr::Call { name, args, .. }
             if args.iter().any(is_null)
                 && resolved(&name, &args).is_some_and(|f| f.is_strict)
+                && !args.iter().any(|arg| has_failing_constant(arg, clock))
                 && rules.try_fire(Rule::NullPropagation) =>
         {
             Expr::null(ty)
         }
         Expr::Compare(op, left, right)
-            if (is_null(&left) || is_null(&right)) && rules.try_fire(Rule::NullPropagation) =>
+            if (is_null(&left) || is_null(&right))
+                && !has_failing_constant(&left, clock)
+                && !has_failing_constant(&right, clock)
+                && rules.try_fire(Rule::NullPropagation) =>
         {
             match op {
                 CompareOp::NotDistinct => Expr::IsNull(if is_null(&left) { right } else { left }),
@@ -146,8 +159,12 @@ fn negate(expr: Expr) -> Expr {
     }
 }
 
-fn simplify_connective(parts: Vec<Expr>, decisive: bool, rules: &Rules) -> Expr {
-    if !rules.is_enabled(Rule::BooleanSimplification) {
+fn simplify_connective(parts: Vec<Expr>, decisive: bool, clock: &Clock) -> Expr {
+    let rules = &clock.rules;
+    let decider =
+        parts.iter().position(|part| matches!(part, Expr::Literal(Value::Bool(value), _) if *value == decisive));
+    let fails_first = parts[..decider.unwrap_or(0)].iter().any(|part| has_failing_constant(part, clock));
+    if fails_first || !rules.is_enabled(Rule::BooleanSimplification) {
         return if decisive { Expr::Or(parts) } else { Expr::And(parts) };
     }
     let count = parts.len();

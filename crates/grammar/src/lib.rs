@@ -17,7 +17,7 @@ use prost::bytes::Buf;
 pub use raw::Token as TokenKind;
 pub use size::MAX_NESTING;
 use size::Size;
-pub use tokens::{Token, scan};
+pub use tokens::{Token, before_bad_escape, scan};
 
 /// The most stack that the deepest step, which is decoding, takes for each level of [`Size::depth`].
 const STACK_BYTES_PER_LEVEL: usize = 16 << 10;

@@ -39,8 +39,20 @@ pub enum Rule {
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
     SpeculativeSubqueries,
+    /// Computes a speculative subquery only for the rows that a limit keeps. An exact one always waits for the limit.
+    SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
+    /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
+    LateralFlattening,
+    /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
+    PredicateLifting,
+    /// Compares with only the least and greatest rows of a subquery, for ANY or ALL with an inequality.
+    AnyToExtremes,
+    /// Leaves out the search for NULLs of an IN or ANY whose result is never NULL, or is read as if it were false.
+    TwoValuedIn,
+    /// Copies a small plan that decorrelation reads twice, instead of storing its rows.
+    SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
@@ -165,6 +177,14 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
+    PerfectHashGrouping,
+    /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
+    PartialAggregationBypass,
+    /// Sorts rows by the bits of their keys instead of by comparing them.
+    RadixSort,
+    /// Sorts mostly distinct strings by their first bytes, before it ranks any.
+    StringPrefixSort,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
 

@@ -23,6 +23,7 @@ mod errors;
 mod fallible;
 mod from;
 mod kind;
+mod overflow;
 mod patterns;
 mod query;
 mod round;
@@ -34,7 +35,10 @@ mod tally;
 mod window;
 mod write;
 
-use futures::StreamExt;
+use std::any::Any;
+use std::panic::AssertUnwindSafe;
+
+use futures::{FutureExt, StreamExt};
 use testbed::{Cluster, Postgres};
 
 use round::Round;
@@ -48,10 +52,16 @@ const ROUNDS_TO_REACH_EVERY_RULE: usize = 100;
 #[tokio::test]
 async fn random_statements_give_postgresqls_answers() {
     let (first, rounds) = (variable("FUZZ_SEED", 0), variable("FUZZ_ROUNDS", SHAPES.len()));
-    let program = std::env::var("LEDGERLINE_BIN").unwrap_or_else(|_| env!("CARGO_BIN_EXE_ledgerline").to_owned());
+    let program = program();
     let start = |(hosts, segments)| Cluster::start(&program, hosts, segments);
     let (clusters, postgres) = tokio::join!(futures::future::join_all(SHAPES.map(start)), Postgres::start());
-    let run = |seed: usize| Round::run(seed as u64, clusters[seed % clusters.len()].port(), postgres.port());
+    let run = |seed: usize| {
+        let round = Round::run(seed as u64, clusters[seed % clusters.len()].port(), postgres.port());
+        // A round that panics, as when a server hangs up, must not keep the clusters from being checked.
+        AssertUnwindSafe(round).catch_unwind().map(move |outcome| {
+            outcome.unwrap_or_else(|panic| Tally::of_finding(format!("FUZZ_SEED={seed}: {}", message_of(&*panic))))
+        })
+    };
     let mut tallies =
         futures::stream::iter(first..first + rounds).map(run).buffer_unordered(variable("FUZZ_CLIENTS", 4));
     let mut tally = Tally::default();
@@ -59,21 +69,36 @@ async fn random_statements_give_postgresqls_answers() {
         tally.add(round);
         println!("{} statements agreed, {} did not", tally.total("agreed"), tally.findings.len());
     }
+    for cluster in &clusters {
+        tally.findings.extend(faults(cluster).await);
+    }
     println!("{tally}");
     println!("FUZZ seeds {first}..{}: {}", first + rounds, tally.summary());
     assert!(tally.findings.is_empty(), "{}", tally.findings.join("\n\n"));
     let statements = rounds * round::STATEMENTS;
     let answers = tally.total("agreed: queries") + tally.total("agreed: writes");
     assert!(answers >= statements * 8 / 10, "too few answers were compared");
-    // Only a failure that goes away when every rule is enabled is ever tolerated.
+    // Each of these went away when every rule was enabled, or PostgreSQL was shown to fail in the same way.
     assert!(tally.total("tolerated") <= statements / 100, "too many statements failed on Ledgerline alone");
     if rounds >= ROUNDS_TO_REACH_EVERY_RULE {
         assert_eq!(tally.unreached_rules(), model::RuleSet::default(), "these rules never fired");
     }
-    for cluster in &clusters {
-        cluster.assert_nothing_panicked();
-        cluster.status().await.assert_within_memory_caps();
-    }
+}
+
+/// Whether a process has panicked, died or passed its memory cap. Both checks run, whatever else has been found.
+async fn faults(cluster: &Cluster) -> Vec<String> {
+    let panics = std::panic::catch_unwind(AssertUnwindSafe(|| cluster.assert_nothing_panicked()));
+    let caps = AssertUnwindSafe(async { cluster.status().await.assert_within_memory_caps() }).catch_unwind().await;
+    [panics, caps].into_iter().filter_map(Result::err).map(|panic| message_of(&*panic).to_owned()).collect()
+}
+
+fn message_of(panic: &(dyn Any + Send)) -> &str {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    formatted.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("a panic without a message")
+}
+
+fn program() -> String {
+    std::env::var("LEDGERLINE_BIN").unwrap_or_else(|_| env!("CARGO_BIN_EXE_ledgerline").to_owned())
 }
 
 /// Where to write the scripts that repeat findings.

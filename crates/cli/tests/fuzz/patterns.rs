@@ -4,6 +4,8 @@
 
 use std::rc::Rc;
 
+use model::Rule;
+
 use crate::kind::Kind::{self, *};
 use crate::query::FENCE;
 use crate::scope::{NESTED_LOOP_ROWS, Scope};
@@ -130,7 +132,9 @@ impl Scope<'_> {
                 format!("{id}, ({first}) FROM {from} WHERE {id} < 40 {and}")
             }
             20 => {
-                let count = format!("SELECT count(*) FROM {} WHERE {other_id} > {id}", other.sql);
+                // Without that rule every pair of rows is tried.
+                let inner = if self.disabled.contains(Rule::SubqueryAfterLimit) { &few } else { &other };
+                let count = format!("SELECT count(*) FROM {} WHERE {} > {id}", inner.sql, inner.columns[0].sql);
                 format!("{id}, ({count}) FROM {from}{filter} ORDER BY 1{} LIMIT {}", self.direction(), dice.below(9))
             }
             21 => format!(

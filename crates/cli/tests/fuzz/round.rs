@@ -10,16 +10,20 @@ use testbed::{Reply, RoundTrip, Wire, difference, view_round_trip};
 use crate::dice::{Dice, Part};
 use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
+use crate::overflow::{self, Proof};
 use crate::patterns::lookups;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
 use crate::tables::{Table, tables};
-use crate::tally::Tally;
+use crate::tally::{OVER_38_DIGITS, Tally, UNNEEDED_OVERFLOW};
 
 pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
+/// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const TIMED_OUT: &str = "57014";
 /// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
 const LONGEST_STATEMENT: usize = 5000;
@@ -32,6 +36,9 @@ const MOST_FINDINGS: usize = 5;
 pub struct Round {
     seed: u64,
     ours: Wire,
+    /// The port and process id of `ours`, by which another connection can watch its statements.
+    port: u16,
+    pid: i64,
     reference: Wire,
     tables: Vec<Table>,
     /// What it takes to get here again.
@@ -74,6 +81,8 @@ enum Outcome {
     },
     /// Ledgerline found a second row in a lookup on which PostgreSQL fails too, but which its plan happened not to run.
     RanAFailingLookup,
+    /// Ledgerline alone overflowed, and PostgreSQL has shown that the statement may.
+    Overflowed(Proof),
     /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs.
     ReportedAnotherMistake,
     /// A statement with a mistake also used something that Ledgerline says it does not support.
@@ -81,17 +90,32 @@ enum Outcome {
     /// Ledgerline alone failed, but only while some rules were disabled, so that it evaluated something for more rows.
     NeedsRules,
     /// Ledgerline met a value that PostgreSQL did not. [`Round::compare`] makes another outcome of this.
-    FailedAlone(String),
+    FailedAlone {
+        code: String,
+        message: String,
+        how: String,
+    },
+    /// Ledgerline took longer than [`HANG`]. This is a finding, like a difference, but is not shrunk.
+    TimedOut(String),
     Differed(String),
 }
 
 impl Round {
     pub async fn run(seed: u64, port: u16, reference_port: u16) -> Tally {
         let (dice, schema) = (Dice::new(seed, &[]), format!("-c search_path=round_{seed}"));
-        let ours = Wire::connect(port, &format!("{schema} -c statement_timeout={}s", HANG.as_secs())).await;
+        let mut ours = Wire::connect(port, &format!("{schema} -c statement_timeout={}s", HANG.as_secs())).await;
         let reference = Wire::connect(reference_port, &format!("{schema} {REFERENCE_OPTIONS}")).await;
-        let mut round =
-            Round { seed, ours, reference, tables: tables(&dice), history: Vec::new(), disabled: RuleSet::default() };
+        let pid = number(&ours.query("SELECT pg_backend_pid()").await).expect("a process id");
+        let mut round = Round {
+            seed,
+            ours,
+            port,
+            pid,
+            reference,
+            tables: tables(&dice),
+            history: Vec::new(),
+            disabled: RuleSet::default(),
+        };
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
         for number in 0..STATEMENTS {
@@ -162,6 +186,13 @@ impl Round {
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
             Outcome::RanAFailingLookup => tally.count("tolerated: only Ledgerline ran a lookup that fails on both"),
+            Outcome::Overflowed(proof) => {
+                println!("FUZZ_SEED={}: tolerated an overflow ({proof:?}) from {}", self.seed, statement.sql);
+                tally.count(match proof {
+                    Proof::Over38Digits => OVER_38_DIGITS,
+                    Proof::UnneededRows => UNNEEDED_OVERFLOW,
+                });
+            }
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
                 println!(
@@ -172,15 +203,54 @@ impl Round {
             }
             Outcome::Refused(message) => tally.count(&format!("refused: {message}")),
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
-            Outcome::Differed(how) | Outcome::FailedAlone(how) => {
+            Outcome::TimedOut(how) => {
+                let how = format!("{how}\n{}", self.try_with_default_settings(&statement, switches).await);
+                tally.findings.push(self.report(seed, switches, &statement.sql, &how));
+            }
+            Outcome::Differed(how) | Outcome::FailedAlone { how, .. } => {
                 let (sql, how) = self.shrink(seed, statement, how).await;
-                let script = format!("{}/fuzz-{}-{seed}.sql", crate::scripts_folder(), self.seed);
-                std::fs::write(&script, format!("{};\n{switches};\n{sql};\n", self.history.join(";\n"))).unwrap();
-                let finding = format!("FUZZ_SEED={}, or run {script}\n{sql}\n{how}", self.seed);
-                eprintln!("{finding}\n");
-                tally.findings.push(finding);
+                tally.findings.push(self.report(seed, switches, &sql, &how));
             }
         }
+    }
+
+    /// Writes a script that repeats a finding, and prints and returns the finding's text.
+    fn report(&self, seed: u64, switches: &str, sql: &str, how: &str) -> String {
+        let script = format!("{}/fuzz-{}-{seed}.sql", crate::scripts_folder(), self.seed);
+        std::fs::write(&script, format!("{};\n{switches};\n{sql};\n", self.history.join(";\n"))).unwrap();
+        let finding = format!("FUZZ_SEED={}, or run {script}\n{sql}\n{how}", self.seed);
+        eprintln!("{finding}\n");
+        finding
+    }
+
+    /// Says whether a statement that timed out also does so with every rule enabled and no other switch set.
+    async fn try_with_default_settings(&mut self, statement: &Statement, switches: &str) -> String {
+        must(&mut self.ours, "RESET ALL; BEGIN").await;
+        let started = std::time::Instant::now();
+        let (replies, progress) = self.query_and_watch(&statement.sql).await;
+        let seconds = started.elapsed().as_secs_f64();
+        must(&mut self.ours, "ROLLBACK").await;
+        must(&mut self.ours, switches).await;
+        match error(&replies) {
+            None => format!("Under default settings it finished in {seconds:.1} s."),
+            Some((TIMED_OUT, _)) => format!("Under default settings it timed out too. {progress}"),
+            Some((code, message)) => format!("Under default settings it failed in {seconds:.1} s: {code} {message}"),
+        }
+    }
+
+    /// Ledgerline's replies, and whether the statement was progressing if it came close to its timeout.
+    async fn query_and_watch(&mut self, sql: &str) -> (Vec<Reply>, String) {
+        let mut progress = "Its progress is unknown.".to_owned();
+        let watch = async {
+            tokio::time::sleep(HANG - 2 * PROGRESS_INTERVAL).await;
+            progress = progress_of(self.port, self.pid).await.unwrap_or(progress.clone());
+            std::future::pending().await
+        };
+        let replies = tokio::select! {
+            replies = tokio::time::timeout(2 * HANG, self.ours.query(sql)) => replies.ok(),
+            () = watch => None,
+        };
+        (replies.unwrap_or_else(|| panic!("not even a timeout ended {sql}\n{progress}")), progress)
     }
 
     async fn try_as_view(&mut self, sql: &str, tally: &mut Tally) {
@@ -202,6 +272,7 @@ impl Round {
             _ => 200_000.0,
         };
         let scope = Scope::new(&dice, self.tables.iter().map(|table| table.relation.clone()).collect(), most_rows);
+        let scope = Scope { disabled: self.disabled, ..scope };
         let target = dice.try_pick(self.tables.iter().filter(|table| table.relation.rows <= most_rows));
         let target = target.filter(|_| dice.chance(8));
         let mut check = target.map(|table| digest(&table.relation));
@@ -234,21 +305,24 @@ impl Round {
 
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
         let mut outcome = self.compare_once(statement, commits).await;
-        if matches!(outcome, Outcome::FailedAlone(_)) && self.disabled != RuleSet::default() {
+        if matches!(outcome, Outcome::FailedAlone { .. }) && self.disabled != RuleSet::default() {
             must(&mut self.ours, "RESET ledgerline.disabled_rules").await;
             outcome = match self.compare_once(statement, false).await {
                 Outcome::Agreed { .. } | Outcome::FailedAlike(_) => Outcome::NeedsRules,
-                Outcome::Differed(how) => Outcome::Differed(format!("with ledgerline.disabled_rules reset, {how}")),
+                Outcome::Differed(how) | Outcome::TimedOut(how) => {
+                    Outcome::Differed(format!("with ledgerline.disabled_rules reset, {how}"))
+                }
                 // A second try that proves nothing, as when PostgreSQL runs out of time, excuses nothing.
                 _ => outcome,
             };
             must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
         }
-        let Outcome::FailedAlone(how) = outcome else { return outcome };
-        if how.contains("Ledgerline: 21000") && self.has_failing_lookup(&statement.sql).await {
+        let Outcome::FailedAlone { code, message, how } = outcome else { return outcome };
+        if code == "21000" && self.has_failing_lookup(&statement.sql).await {
             return Outcome::RanAFailingLookup;
         }
-        Outcome::Differed(how)
+        let proof = overflow::prove(&mut self.reference, &statement.sql, (&code, &message)).await;
+        proof.map_or(Outcome::Differed(how), Outcome::Overflowed)
     }
 
     async fn has_failing_lookup(&mut self, sql: &str) -> bool {
@@ -280,8 +354,10 @@ impl Round {
         {
             return Outcome::Unanswered(code.to_owned());
         }
-        let got = tokio::time::timeout(2 * HANG, self.ours.query(sql)).await;
-        let got = got.unwrap_or_else(|_| panic!("FUZZ_SEED={}: not even a timeout ended {sql}", self.seed));
+        let (got, progress) = self.query_and_watch(sql).await;
+        if let Some((TIMED_OUT, message)) = error(&got) {
+            return Outcome::TimedOut(format!("Ledgerline: {TIMED_OUT} {message}\n{progress}"));
+        }
         if let (Purpose::Mistake(_), Some(("0A000", message))) = (purpose, error(&got)) {
             return Outcome::Refused(message.to_owned());
         }
@@ -290,7 +366,8 @@ impl Round {
         }
         match error(&got) {
             Some((code, message)) if is_caused_by_data(code) => {
-                Outcome::FailedAlone(format!("Ledgerline: {code} {message}"))
+                let how = format!("Ledgerline: {code} {message}");
+                Outcome::FailedAlone { code: code.to_owned(), message: message.to_owned(), how }
             }
             Some((code, message)) => Outcome::Differed(format!("Ledgerline: {code} {message}")),
             None => {
@@ -336,7 +413,8 @@ impl Round {
             Some((ours, message))
                 if matches!(purpose, Purpose::Trap { premise: Some(_) }) && is_caused_by_data(ours) =>
             {
-                Outcome::FailedAlone(format!("PostgreSQL: {code}\nLedgerline: {ours} {message}"))
+                let how = format!("PostgreSQL: {code}\nLedgerline: {ours} {message}");
+                Outcome::FailedAlone { code: ours.to_owned(), message: message.to_owned(), how }
             }
             _ => {
                 let ours = got.map_or("no error".to_owned(), |(code, message)| format!("{code} {message}"));
@@ -353,7 +431,7 @@ impl Round {
     /// Prunes each part in turn, for as long as the systems still differ.
     async fn shrink(&mut self, seed: u64, mut smallest: Statement, mut how: String) -> (String, String) {
         let (mut pruned, mut tried) = (Vec::new(), Vec::new());
-        while let Some(&part) = smallest.parts.iter().find(|part| !tried.contains(*part) && !how.contains("57014")) {
+        while let Some(&part) = smallest.parts.iter().find(|part| !tried.contains(*part) && !how.contains(TIMED_OUT)) {
             tried.push(part);
             let candidate = self.statement(seed, &[&pruned[..], &[part]].concat());
             if candidate.sql.len() < smallest.sql.len()
@@ -365,6 +443,25 @@ impl Round {
         }
         (smallest.sql, how)
     }
+}
+
+/// Tells a slow statement from a stuck one, by whether the operators of its plan are still making rows.
+async fn progress_of(port: u16, pid: i64) -> Option<String> {
+    let sql =
+        format!("SELECT sum(rows) FROM gp_stat_query_nodes JOIN pg_stat_activity USING (query_id) WHERE pid = {pid}");
+    let mut watcher = Wire::connect(port, "").await;
+    let before = number(&watcher.query(&sql).await)?;
+    tokio::time::sleep(PROGRESS_INTERVAL).await;
+    let after = number(&watcher.query(&sql).await)?;
+    let verdict = if after == before { "not progressing" } else { "progressing" };
+    Some(format!(
+        "It was {verdict}: its operators had made {before} rows, and {after} after {PROGRESS_INTERVAL:?} more."
+    ))
+}
+
+fn number(replies: &[Reply]) -> Option<i64> {
+    let row = replies.iter().find_map(|reply| if let Reply::Row(row) = reply { Some(row) } else { None })?;
+    str::from_utf8(row[0].as_ref()?).ok()?.parse().ok()
 }
 
 /// A time zone, and switches that must not change any answer.
@@ -413,13 +510,13 @@ fn is_caused_by_data(code: &str) -> bool {
     ["21", "22", "23"].contains(&&code[..2])
 }
 
-fn error(replies: &[Reply]) -> Option<(&str, &str)> {
+pub fn error(replies: &[Reply]) -> Option<(&str, &str)> {
     replies.iter().find_map(|reply| match reply {
         Reply::Error { code, message } => Some((code.as_str(), message.as_str())),
         _ => None,
     })
 }
 
-async fn must(wire: &mut Wire, sql: &str) {
+pub async fn must(wire: &mut Wire, sql: &str) {
     assert_eq!(error(&wire.query(sql).await), None, "{sql}");
 }

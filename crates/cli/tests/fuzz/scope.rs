@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use model::RuleSet;
+
 use crate::dice::Dice;
 use crate::kind::Kind;
 use crate::tables::{Column, Relation};
@@ -27,6 +29,8 @@ pub struct Scope<'a> {
     pub depth: u32,
     /// Whether a subquery here is kept from the rows that do not reach it.
     pub guards_subqueries: bool,
+    /// The rules that the statement will run without.
+    pub disabled: RuleSet,
 }
 
 impl<'a> Scope<'a> {
@@ -42,6 +46,7 @@ impl<'a> Scope<'a> {
             most_rows,
             depth,
             guards_subqueries: true,
+            disabled: RuleSet::default(),
         }
     }
 

@@ -18,15 +18,11 @@ use crate::variable;
 const FROM: &str = r#"FROM (VALUES (3, -2, 'ab'::text, true)) t(a, "B", é, p)"#;
 const SYNTAX_ERROR: &str = "42601";
 const NOT_SUPPORTED: &str = "0A000";
-/// Division by zero, and the root or power of a negative number.
-const ARITHMETIC_ERRORS: [&str; 2] = ["22012", "2201F"];
-/// An escape that gives no character, and one that is malformed.
-const ESCAPE_ERRORS: [&str; 2] = ["22021", "22025"];
 const OUT_OF_RANGE: &str = "22003";
 
 /// In these templates `N`, `B` and `T` stand for a number, a truth value and a text. Spaces separate tokens.
 const NUMBER_FORMS: &str = "N + N, N - N, N * N, N / N, N % N, N ^ N, N & N, N | N, N # N, N << N, N >> N, - N, + N, \
-    @ N, ~ N, |/ N, - N, N :: int, N :: float8, N operator ( pg_catalog . + ) N, operator ( pg_catalog . - ) N, \
+    @ N, ~ N, |/ N, ||/ N, - N, N :: int, N :: float8, N operator ( pg_catalog . + ) N, operator ( pg_catalog . - ) N, \
     case when B then N else N end, ( values ( N ) ), ( array [ N ] ) [ 1 ], position ( T in T ), length ( T )";
 const TRUTH_FORMS: &str = "N = N, N < N, N > N, N <= N, N >= N, N <> N, N != N, B = B, B < B, B and B, B or B, not B, \
     B is true, B is not false, B is unknown, N is null, B isnull, N notnull, N is distinct from N, \
@@ -109,7 +105,8 @@ const OTHER_WORDS: &str = "system_user json json_array json_object json_table js
 async fn random_text_is_read_as_postgresql_reads_it() {
     let first = variable("FUZZ_SEED", 0);
     let count = variable("FUZZ_SYNTAX_STATEMENTS", 3000);
-    let (cluster, postgres) = tokio::join!(Cluster::start(env!("CARGO_BIN_EXE_ledgerline"), 2, 1), Postgres::start());
+    let program = crate::program();
+    let (cluster, postgres) = tokio::join!(Cluster::start(&program, 2, 1), Postgres::start());
     let mut ours = Wire::connect(cluster.port(), "").await;
     let mut reference = Wire::connect(postgres.port(), "").await;
     let keywords = keywords(&mut reference).await;
@@ -124,13 +121,7 @@ async fn random_text_is_read_as_postgresql_reads_it() {
             (Some(SYNTAX_ERROR), _, None) => "same syntax error",
             // Which of several mistakes is reported is not a matter of syntax.
             (Some(theirs), Some(ours), _) if ![theirs, ours].contains(&SYNTAX_ERROR) => "other errors",
-            // Ledgerline scans the whole text before it parses any.
-            (Some(SYNTAX_ERROR), Some(ours), _) if ESCAPE_ERRORS.contains(&ours) => "other errors",
-            // PostgreSQL refuses a LIKE pattern that ends in its escape only if matching gets that far.
-            (None, Some(_), Some(difference)) if difference.contains("must not end with escape") => "refused",
             (None, Some(NOT_SUPPORTED | OUT_OF_RANGE), _) => "refused",
-            // Ledgerline does not compute an operand once the other is known to be NULL.
-            (Some(theirs), None, _) if ARITHMETIC_ERRORS.contains(&theirs) => "operand skipped",
             (_, _, difference) => {
                 findings.push(format!("seed {seed}: {sql}\n{}", difference.unwrap_or_default()));
                 "different"
@@ -141,11 +132,10 @@ async fn random_text_is_read_as_postgresql_reads_it() {
     println!("{outcomes:?}");
     findings.sort_by_key(String::len);
     findings.truncate(30);
+    findings.extend(crate::faults(&cluster).await);
     assert!(findings.is_empty(), "{}", findings.join("\n\n"));
     assert!(outcomes["same answer"] >= count * 4 / 10, "too few statements were answered");
-    let tolerated: usize = ["refused", "operand skipped"].iter().filter_map(|outcome| outcomes.get(outcome)).sum();
-    assert!(tolerated <= count / 100, "too many statements failed on one side alone");
-    cluster.assert_nothing_panicked();
+    assert!(outcomes.get("refused").is_none_or(|refused| *refused <= count / 100), "too many statements were refused");
 }
 
 async fn keywords(postgres: &mut Wire) -> Vec<String> {

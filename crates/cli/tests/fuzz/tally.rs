@@ -5,6 +5,9 @@ use std::fmt;
 
 use model::{Rule, RuleSet};
 
+pub const UNNEEDED_OVERFLOW: &str = "tolerated: only Ledgerline computed rows in FROM that overflow on both";
+pub const OVER_38_DIGITS: &str = "tolerated: PostgreSQL computed a numeric of over 38 digits";
+
 #[derive(Default)]
 pub struct Tally {
     counts: BTreeMap<String, usize>,
@@ -12,6 +15,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn of_finding(finding: String) -> Tally {
+        Tally { findings: vec![finding], ..Tally::default() }
+    }
+
     pub fn count(&mut self, what: &str) {
         *self.counts.entry(what.to_owned()).or_default() += 1;
     }
@@ -35,6 +42,8 @@ impl Tally {
             ("of_which_errors", "agreed: both failed"),
             ("order_dependent", "depends"),
             ("tolerated", "tolerated"),
+            ("of_which_unneeded_overflows", UNNEEDED_OVERFLOW),
+            ("of_which_over_38_digits", OVER_38_DIGITS),
             ("refused", "refused"),
             ("skipped", "skipped"),
         ];

@@ -58,6 +58,32 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 SELECT a, CASE WHEN a > 2 THEN (SELECT max(low) FROM dim WHERE grp = b) END FROM tiny;
 -- does not fire: speculative_subqueries
 SELECT a, low FROM tiny JOIN dim ON grp = b;
+-- fires: subquery_after_limit
+SELECT id, (SELECT max(low) FROM dim WHERE low > fact.d) FROM fact ORDER BY k DESC, id LIMIT 3;
+-- does not fire: subquery_after_limit
+SELECT a, (SELECT max(low) FROM dim WHERE grp = b) FROM tiny ORDER BY 2, 1 LIMIT 3;
+-- fires: lateral_flattening
+SELECT a, x FROM tiny, LATERAL (SELECT low + a AS x FROM dim WHERE grp = b) l;
+-- does not fire: lateral_flattening
+SELECT a, x FROM tiny, LATERAL (SELECT low AS x FROM dim WHERE grp = b UNION ALL SELECT a) l;
+-- fires: predicate_lifting
+SELECT a, (SELECT count(*) FROM dim WHERE grp = b), EXISTS (SELECT FROM dim WHERE low < a) FROM tiny;
+-- An inequality cannot rise through a grouping.
+-- does not fire: predicate_lifting
+SELECT a, (SELECT count(*) FROM dim WHERE grp < b) FROM tiny;
+-- fires: any_to_extremes
+SELECT a, a > ALL (SELECT b FROM tiny), a <> ANY (SELECT grp FROM dim) FROM tiny;
+-- does not fire: any_to_extremes
+SELECT a, a = ANY (SELECT b FROM tiny) FROM tiny;
+-- fires: two_valued_in
+SELECT a FROM tiny WHERE a IN (SELECT b FROM tiny);
+-- does not fire: two_valued_in
+SELECT a FROM tiny WHERE a NOT IN (SELECT b FROM tiny);
+-- fires: subplan_copying
+SELECT a, a IN (SELECT b FROM tiny) FROM tiny;
+-- Two copies of a limit might keep different rows.
+-- does not fire: subplan_copying
+SELECT a, a IN (SELECT b FROM tiny ORDER BY b LIMIT 3) FROM tiny;
 -- fires: limit_before_inequality
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low DESC LIMIT 1) FROM tiny;
 -- does not fire: limit_before_inequality
@@ -325,6 +351,24 @@ SET ledgerline.grid_width = 2;
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
+-- fires: perfect_hash_grouping
+SELECT d, count(*) FROM fact GROUP BY d;
+-- does not fire: perfect_hash_grouping
+SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
+-- The planner cannot tell that each row has a group of its own.
+SET ledgerline.force_spill = on;
+-- fires: partial_aggregation_bypass
+SELECT count(*), sum(n) FROM (SELECT id % 1000000 + g AS k, count(*) AS n FROM long GROUP BY ROLLUP (1)) groups;
+-- does not fire: partial_aggregation_bypass
+SELECT g, count(*) FROM long GROUP BY g;
+-- fires: radix_sort
+SELECT id, name FROM dim ORDER BY grp DESC, name;
+-- does not fire: radix_sort
+SELECT id, name FROM dim WHERE id = 7 ORDER BY name;
+-- fires: string_prefix_sort
+SELECT name FROM dim ORDER BY name DESC;
+-- does not fire: string_prefix_sort
+SELECT tag, id FROM fact WHERE id < 2000 ORDER BY tag, id;
 
 -- Evaluation of expressions.
 

@@ -80,7 +80,7 @@ impl TopNTable {
     fn new(plan: &PartitionTopN, setup: &Setup) -> Arc<Mutex<Self>> {
         let layouts: Vec<Layout> = plan.partition_by.iter().map(|key| key.ty().layout()).collect();
         Arc::new(Mutex::new(Self {
-            partitions: Groups::new(&layouts, &setup.memory),
+            partitions: Groups::new(&layouts, setup),
             best: Vec::new(),
             last_rank: plan.last_rank.into(),
             is_dense: plan.is_dense,

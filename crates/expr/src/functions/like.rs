@@ -43,6 +43,9 @@ pub const FUNCTIONS: &[Overload] = &[
 struct Pattern {
     /// One more than there are `%`s.
     parts: Vec<Part>,
+    /// Such a pattern matches nothing. As in PostgreSQL, it is an error only if matching reaches the escape, and
+    /// `parts` match the texts for which it would.
+    ends_in_escape: bool,
 }
 
 enum Part {
@@ -107,19 +110,25 @@ impl Pattern {
         let mut parts = Vec::new();
         let mut part = Vec::new();
         let mut chars = pattern.chars();
+        let mut ends_in_escape = false;
         while let Some(c) = chars.next() {
             match c {
                 '%' => parts.push(Part::new(std::mem::take(&mut part))),
                 '_' => part.push(None),
-                '\\' if chars.as_str().is_empty() => {
-                    return fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
-                }
+                '\\' if chars.as_str().is_empty() => ends_in_escape = true,
                 '\\' => part.push(chars.next()),
                 _ => part.push(Some(c)),
             }
         }
+        if ends_in_escape {
+            // Matching stops when the text ends, unless the escape ends a run of wildcards that has a `_` after a `%`.
+            if !last_wildcards(&pattern[..pattern.len() - 1]).contains("%_") {
+                part.push(None);
+            }
+            parts.push(Part::new(std::mem::take(&mut part)));
+        }
         parts.push(Part::new(part));
-        Ok(Self { parts })
+        Ok(Self { parts, ends_in_escape })
     }
 
     #[inline]
@@ -153,6 +162,13 @@ impl Pattern {
     }
 }
 
+/// The `%`s and `_`s that a well-formed pattern ends in, without any that is escaped.
+fn last_wildcards(pattern: &str) -> &str {
+    let before = pattern.trim_end_matches(['%', '_']);
+    let backslashes = before.len() - before.trim_end_matches('\\').len();
+    &pattern[before.len() + backslashes % 2..]
+}
+
 /// The first argument. Patterns, unlike most functions, see the blanks that pad a `char(n)`.
 pub fn subject(r: Row<'_>) -> Cow<'_, str> {
     let text = r.text(0);
@@ -172,7 +188,11 @@ fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
 fn like(r: Row, ignores_case: bool) -> Result<bool> {
     check_work(r.text(0), r.text(1))?;
     let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
-    Ok(pattern.matches(&fold(subject(r), ignores_case)))
+    let matches = pattern.matches(&fold(subject(r), ignores_case));
+    if matches && pattern.ends_in_escape {
+        return fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+    }
+    Ok(matches)
 }
 
 pub(super) fn negated(matches: Option<ArrayRef>) -> Option<ArrayRef> {
@@ -192,6 +212,9 @@ fn like_all(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef>
         return None;
     }
     let pattern = call.compiled(&[1], || Pattern::new(&fold(source.into(), ignores_case))).ok()?;
+    if pattern.ends_in_escape {
+        return None;
+    }
     let matches = if ignores_case { pattern.match_all(&in_lower_case(texts)?) } else { pattern.match_all(texts) };
     Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
 }
@@ -222,6 +245,9 @@ fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef
             Entry::Vacant(_) if is_full || source.len() > LONGEST_PATTERN => return None,
             Entry::Vacant(new) => new.insert(Pattern::new(&fold(source.into(), ignores_case)).ok()?),
         };
+        if pattern.ends_in_escape {
+            return None;
+        }
         matches[row] = pattern.matches(&fold(views[0].text(row).into(), ignores_case));
     }
     Some(Arc::new(BooleanArray::new(matches.into(), nulls)))

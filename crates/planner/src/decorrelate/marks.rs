@@ -7,7 +7,7 @@
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
-use model::{Result, Type};
+use model::{Result, Rule, Type};
 use plan::logical::{JoinKind, Logical, ScanColumn};
 
 use super::{Decorrelator, compare, used_among, uses_any};
@@ -70,14 +70,17 @@ impl Decorrelator<'_> {
         mark: Column,
         mut test: Expr,
     ) -> Result<Logical> {
-        if let Some(inequality) = Test::of(&test, &left, &right).filter(|test| test.op != CompareOp::Eq) {
+        if let Some(inequality) = Test::of(&test, &left, &right).filter(|test| test.op != CompareOp::Eq)
+            && self.rules.try_fire(Rule::AnyToExtremes)
+        {
             (right, test) = self.extremes(right, &condition, inequality);
         }
         let parts = test.clone().into_conjuncts();
         let tests: Option<Vec<_>> = parts.iter().map(|part| Test::of(part, &left, &right)).collect();
         let is_certain = |test: &Test| is_never_null(&test.sought, &left) && is_never_null(&test.candidate, &right);
         let null_as = self.null_as.get(&mark.id).copied();
-        if null_as == Some(false) || tests.as_ref().is_some_and(|tests| tests.iter().all(is_certain)) {
+        let is_two_valued = null_as == Some(false) || tests.as_ref().is_some_and(|tests| tests.iter().all(is_certain));
+        if is_two_valued && self.rules.try_fire(Rule::TwoValuedIn) {
             return Ok(exists(left, right, and(condition, test), mark));
         }
 

@@ -63,7 +63,7 @@ pub fn decorrelate(
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
         rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
+        root = postpone::postpone_subqueries(root, decorrelator.columns, &context.rules, !speculates);
         if !speculates {
             // A subquery that was copied into a join's condition may have no reader left where it was.
             rewrite::prune(&mut root, outputs.clone(), &context.rules);
@@ -187,20 +187,24 @@ impl Decorrelator<'_> {
 
     /// A dependent cross join.
     fn lateral(&mut self, left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
+        // A domain would evaluate a volatile expression once for all the outer rows that have the same values.
+        let is_volatile = right.is_volatile();
+        let rules = self.rules;
+        let flattens = || is_volatile || rules.try_fire(Rule::LateralFlattening);
         Ok(match right {
-            Logical::Values { columns, mut rows } if rows.len() == 1 => {
+            Logical::Values { columns, mut rows } if rows.len() == 1 && flattens() => {
                 left.extend(columns.into_iter().zip(rows.remove(0)).collect())
             }
             mut right if !outer.is_used_in(&right) => {
                 self.rewrite(&mut right)?;
                 left.join(JoinKind::Inner, right, Expr::TRUE)
             }
-            Logical::Project { input, mut exprs } => {
+            Logical::Project { input, mut exprs } if flattens() => {
                 exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
                 self.lateral(left, *input, outer)?.extend(exprs)
             }
-            Logical::Filter { input, predicate } => self.lateral(left, *input, outer)?.filter(predicate),
-            Logical::Series { input, series } => {
+            Logical::Filter { input, predicate } if flattens() => self.lateral(left, *input, outer)?.filter(predicate),
+            Logical::Series { input, series } if flattens() => {
                 Logical::Series { input: Box::new(self.lateral(left, *input, outer)?), series }
             }
             Logical::Sort { input, .. } | Logical::Limit { input, offset: 0, limit: None } => {
@@ -209,8 +213,10 @@ impl Decorrelator<'_> {
             Logical::Aggregate { input, keys, mut aggregates } if keys.is_empty() => {
                 let is_local =
                     !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
-                match is_local.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
+                let may_lift = is_local && rules.is_enabled(Rule::PredicateLifting);
+                match may_lift.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
                     Some((Lifted { mut plan, predicates, .. }, keys)) => {
+                        rules.record(Rule::PredicateLifting);
                         self.rewrite(&mut plan)?;
                         let counts = self.counts_of_empty_groups(&mut aggregates);
                         left.join(JoinKind::Left, plan.aggregate(keys, aggregates), Expr::all(predicates))
@@ -237,9 +243,11 @@ impl Decorrelator<'_> {
         mut condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
-        let Some(Lifted { plan: mut right, mut predicates, mut computed }) = self.lift(right.clone(), outer) else {
+        let lifted = self.rules.is_enabled(Rule::PredicateLifting).then(|| self.lift(right.clone(), outer)).flatten();
+        let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);
         };
+        self.rules.record(Rule::PredicateLifting);
         self.rewrite(&mut right)?;
         substitute(&mut condition, &computed);
         predicates.extend(condition.into_conjuncts());

@@ -8,6 +8,7 @@
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
 use expr::{Column, CompareOp, Expr, SortKey};
+use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -17,8 +18,8 @@ use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 
 /// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
-pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, is_exact: bool) -> Logical {
-    Postponer { columns, is_exact }.settled(root)
+pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {
+    Postponer { columns, rules, is_exact }.settled(root)
 }
 
 #[derive(Clone)]
@@ -150,6 +151,7 @@ enum Goal {
 
 struct Postponer<'a> {
     columns: &'a mut Columns,
+    rules: &'a Rules,
     is_exact: bool,
 }
 
@@ -182,8 +184,13 @@ impl Postponer<'_> {
                 let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
-            Logical::Limit { input, offset, limit: limit @ Some(_) } => {
+            Logical::Limit { input, offset, limit: limit @ Some(_) }
+                if self.is_exact || self.rules.is_enabled(Rule::SubqueryAfterLimit) =>
+            {
                 let mut input = self.postpone(*input, Goal::Limit);
+                if !self.is_exact && !input.pending.is_empty() {
+                    self.rules.record(Rule::SubqueryAfterLimit);
+                }
                 let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
                 let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
                 // A join does not keep the order of its rows.

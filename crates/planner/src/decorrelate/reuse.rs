@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use expr::{AggregateFunction, Column, ColumnId};
-use model::{Result, SqlError, SqlState, Type};
+use model::{Result, Rule, SqlError, SqlState, Type};
 use plan::logical::{CteId, Logical};
 
 use super::{Decorrelator, can_fail};
@@ -73,7 +73,11 @@ fn can_be_copied(plan: &Logical) -> bool {
 impl Decorrelator<'_> {
     /// Makes a plan fit to be copied. It keeps its columns.
     pub(super) fn make_copyable(&mut self, plan: &mut Logical) -> Result<Kept> {
-        if can_be_copied(plan) { Ok(Kept::NOTHING) } else { self.store(plan) }
+        if can_be_copied(plan) && self.rules.try_fire(Rule::SubplanCopying) {
+            Ok(Kept::NOTHING)
+        } else {
+            self.store(plan)
+        }
     }
 
     /// A stored CTE is computed whole before anything reads it. A copy is computed only as far as its reader needs.

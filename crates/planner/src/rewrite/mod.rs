@@ -11,7 +11,8 @@ mod prune;
 mod pushdown;
 mod sums;
 
-use expr::{Context, Expr};
+use expr::{Column, Context, Expr};
+use model::Rule;
 use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
@@ -20,6 +21,7 @@ pub use prune::prune;
 pub use pushdown::Pushdown;
 
 use crate::scalar::ColumnSet;
+use crate::subquery_joins::is_subquery;
 
 pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
     let rules = &context.rules;
@@ -34,10 +36,33 @@ pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, contex
 }
 
 pub fn simplify(node: &mut Logical, context: &Context) {
+    node.inputs_mut().into_iter().for_each(|input| simplify(input, context));
+    // As in PostgreSQL these are put in first, so that a NULL beside `a / 0` does not hide its error.
+    let constants = if let Logical::Project { input, .. } = node { constants_of(input) } else { Vec::new() };
     for expr in node.exprs_mut() {
+        if !constants.is_empty() {
+            expr.replace(&mut |part| {
+                let (_, value) = constants.iter().find(|(column, _)| part.as_column() == Some(*column))?;
+                context.rules.try_fire(Rule::ValuesFolding).then(|| value.clone())
+            });
+        }
         *expr = expr::simplify(std::mem::replace(expr, Expr::TRUE), context);
     }
-    node.inputs_mut().into_iter().for_each(|input| simplify(input, context));
+}
+
+/// The constant columns of a single row of VALUES, seen through projections and the joins of subqueries.
+fn constants_of(node: &Logical) -> Vec<(Column, Expr)> {
+    let is_constant = |(_, value): &(Column, Expr)| matches!(value, Expr::Literal(..));
+    match node {
+        Logical::Values { columns, rows } if rows.len() == 1 => {
+            columns.iter().copied().zip(rows[0].iter().cloned()).filter(is_constant).collect()
+        }
+        Logical::Project { input, exprs } if !constants_of(input).is_empty() => {
+            exprs.iter().filter(|output| is_constant(output)).cloned().collect()
+        }
+        Logical::Join { kind, left, .. } if is_subquery(kind) => constants_of(left),
+        _ => Vec::new(),
+    }
 }
 
 pub fn contains(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {

@@ -14,7 +14,7 @@ mod redact;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
-use model::Result;
+use model::{Result, SqlError, SqlState};
 pub use redact::without_passwords;
 use text::Text;
 
@@ -27,7 +27,7 @@ pub(crate) use crate::command::*;
 /// waits until its statement is bound.
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let parse_all = || {
-        let (sql, tokens) = grammar::scan(sql)?;
+        let (sql, tokens) = grammar::scan(sql).map_err(|error| earlier_syntax_error(sql).unwrap_or(error))?;
         let mut statements = Vec::new();
         for text in text::statements(&sql, &tokens) {
             statements.push(Parsed::new(parse_statement(text)?));
@@ -35,6 +35,13 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
         Ok(statements)
     };
     parse_all().map_err(|error| redact::error_without_passwords(sql, error))
+}
+
+/// PostgreSQL scans as it parses, so it reports a syntax error rather than a bad escape in a string after it.
+fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
+    let error = parse(grammar::before_bad_escape(sql)?).err()?;
+    // An error at the end of that text says only that it was cut short.
+    (error.state == SqlState::SYNTAX_ERROR && error.message.contains(" at or near ")).then_some(error)
 }
 
 fn parse_statement(mut text: Text) -> Result<Command> {

@@ -9,11 +9,11 @@
 //! Invariant: two rows have the same words exactly when their keys are not distinct.
 
 use arrow::array::ArrayRef;
-use memory::Account;
 use model::copying::look_up;
-use model::{Layout, Result};
+use model::{Layout, Result, Rule, Rules};
 
 use super::coder::{Coder, Codes};
+use crate::operator::Setup;
 use crate::rowset::key::{bits_for, range_of};
 use crate::rowset::{mix, prefetch};
 
@@ -110,11 +110,12 @@ pub struct Groups {
     packed: Vec<Vec<u64>>,
     /// How many groups to make slots for at once, so as not to make them again and again.
     pub expected: usize,
+    rules: Rules,
 }
 
 impl Groups {
-    pub fn new(keys: &[Layout], memory: &Account) -> Self {
-        let coders: Vec<_> = keys.iter().map(|&layout| Coder::new(layout, memory)).collect();
+    pub fn new(keys: &[Layout], setup: &Setup) -> Self {
+        let coders: Vec<_> = keys.iter().map(|&layout| Coder::new(layout, &setup.memory)).collect();
         let field = |counts_from_zero| Field { counts_from_zero, ..Field::default() };
         let fields = coders.iter().flat_map(Coder::counts_from_zero).map(field).collect();
         Self {
@@ -125,6 +126,7 @@ impl Groups {
             is_direct: true,
             packed: Vec::new(),
             expected: 0,
+            rules: setup.context.rules.clone(),
         }
     }
 
@@ -242,7 +244,8 @@ impl Groups {
     fn index(&mut self, more: usize) {
         let hashed_slots = (3 * self.count().max(self.expected) + 2 * more).next_power_of_two();
         let bits: u32 = self.fields.iter().map(|field| field.bits).sum();
-        self.is_direct = bits <= DIRECT_SLOTS.max(2 * hashed_slots).ilog2();
+        self.is_direct =
+            bits <= DIRECT_SLOTS.max(2 * hashed_slots).ilog2() && self.rules.try_fire(Rule::PerfectHashGrouping);
         self.slots = Vec::new();
         self.slots = vec![VACANT; if self.is_direct { 1 << bits } else { hashed_slots }];
         let mask = self.slots.len() - 1;

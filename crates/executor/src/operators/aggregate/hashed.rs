@@ -142,7 +142,7 @@ impl HashedReader {
     fn claim(&mut self) -> Result<Option<(BucketRows, Combining)>> {
         while let Some(buckets) = self.levels.last() {
             if let Some(rows) = buckets.claim()? {
-                let new = || Table::new(&self.hashed.aggregation.spec.combining(), &self.hashed.setup.memory);
+                let new = || Table::new(&self.hashed.aggregation.spec.combining(), &self.hashed.setup);
                 let table = self.drained.take().map_or_else(new, Ok)?;
                 return Ok(Some((rows, Combining { level: buckets.level(), table, overflow: None })));
             }
@@ -185,7 +185,7 @@ pub struct HashedParts {
 
 impl HashedParts {
     pub fn new(hashed: Hashed) -> Result<Self> {
-        let table = Table::new(&hashed.aggregation.spec, &hashed.setup.memory)?.sure_of(LEAST_PART_BYTES);
+        let table = Table::new(&hashed.aggregation.spec, &hashed.setup)?.sure_of(LEAST_PART_BYTES);
         let part = Combining { level: 0, table, overflow: None };
         Ok(Self { part, reader: HashedReader::new(Vec::new(), Arc::new(hashed)) })
     }

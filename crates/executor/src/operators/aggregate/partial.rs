@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Rule, Rules};
 
 use super::Aggregation;
 use super::table::Table;
@@ -27,6 +27,7 @@ pub struct Partial {
     aggregation: Arc<Aggregation>,
     table: Table,
     sharers: usize,
+    rules: Rules,
     /// Rows whose arguments have not been computed yet, the last first; and rows whose arguments have.
     unprojected: Vec<Batch>,
     input: VecDeque<Batch>,
@@ -38,7 +39,7 @@ pub struct Partial {
 
 impl Partial {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
-        let table = Table::new(&aggregation.spec, &setup.memory)?;
+        let table = Table::new(&aggregation.spec, setup)?;
         let input = VecDeque::new();
         let output = VecDeque::new();
         let sharers = setup.workers + 1;
@@ -46,6 +47,7 @@ impl Partial {
             aggregation,
             table,
             sharers,
+            rules: setup.context.rules.clone(),
             unprojected: Vec::new(),
             input,
             output,
@@ -72,7 +74,7 @@ impl Partial {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache, or that copies strings, costs about as much as moving a row does.
             let least_saving = if is_stale && !self.aggregation.spec.keys.contains(&Layout::Text) { 4 } else { 2 };
-            if self.table.groups() > rows - rows / least_saving {
+            if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
                 self.rows_to_bypass = BYPASS_FACTOR * rows;
             }
             self.output = self.table.drain()?;

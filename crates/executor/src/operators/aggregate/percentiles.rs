@@ -80,7 +80,7 @@ impl Percentiles {
         let spec = AggregateSpec { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: fold_calls };
         let projected = over_projection(node, keys, &projection, [&folds[..], &others].concat(), &spec.calls);
         let gathered = Gathered {
-            table: Table::new(&spec, &setup.memory)?,
+            table: Table::new(&spec, setup)?,
             has_overflowed: false,
             rows: SpoolWriter::new(Vec::new(), &setup.memory),
             counts: vec![0; usize::from(keys.is_empty())],

@@ -161,7 +161,7 @@ impl SortedAggregation {
     /// One for each stream.
     pub fn sorters(&self, workers: usize) -> Vec<Sorter> {
         let sharers = (workers + 1) * self.streams.len();
-        let sorter = |stream: &Stream| Sorter::new(stream.partitioning.order(), None, &self.setup.memory, sharers);
+        let sorter = |stream: &Stream| Sorter::new(stream.partitioning.order(), None, &self.setup, sharers);
         self.streams.iter().map(sorter).collect()
     }
 }

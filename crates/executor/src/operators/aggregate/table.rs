@@ -16,6 +16,7 @@ use super::accumulator::{Accumulator, GroupIds, accumulator};
 use super::coder::is_reversible;
 use super::fold::Signature;
 use super::groups::Groups;
+use crate::operator::Setup;
 use crate::rowset::{block, may_hold};
 
 /// What a table may hold even if it is lent nothing.
@@ -66,18 +67,18 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn new(spec: &AggregateSpec, memory: &Account) -> Result<Self> {
+    pub fn new(spec: &AggregateSpec, setup: &Setup) -> Result<Self> {
         let aggregates = spec.calls.iter().map(|&call| Ok((call, accumulator(call.signature)?)));
         let originals = spec.keys.iter().enumerate().filter(|&(_, &layout)| !is_reversible(layout));
         let originals = originals.map(|(key, &layout)| Ok((key, accumulator(Signature::any_value(layout))?)));
         Ok(Self {
             keys: spec.keys.len(),
-            groups: Groups::new(&spec.keys, memory),
+            groups: Groups::new(&spec.keys, setup),
             aggregates: aggregates.collect::<Result<_>>()?,
             originals: originals.collect::<Result<_>>()?,
             ids: Vec::new(),
-            memory: memory.clone(),
-            reservation: memory.reservation(),
+            memory: setup.memory.clone(),
+            reservation: setup.memory.reservation(),
             floor: LEAST_TABLE_BYTES,
             is_short_of_memory: false,
         })

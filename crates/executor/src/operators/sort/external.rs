@@ -12,10 +12,11 @@ use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation, SpillFile, SpillReader, SpillWriter};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result};
+use model::{Batch, Result, Rules};
 
 use super::merge::{Merge, MergeStep};
 use super::permutation::{scratch_bytes, sorted_positions};
+use crate::operator::Setup;
 use crate::rowset::block::{self, BLOCK_BYTES, Widths, no_rows};
 use crate::rowset::key::{Key, KeyValues, Order, compare_rows};
 use crate::rowset::may_hold;
@@ -31,6 +32,7 @@ pub struct Sorter {
     order: Vec<Order>,
     limit: Option<usize>,
     memory: Account,
+    rules: Rules,
     /// How many sorters divide the query's memory.
     sharers: usize,
     gathered: Vec<Batch>,
@@ -44,16 +46,17 @@ pub struct Sorter {
 }
 
 impl Sorter {
-    pub fn new(order: Vec<Order>, limit: Option<usize>, memory: &Account, sharers: usize) -> Self {
+    pub fn new(order: Vec<Order>, limit: Option<usize>, setup: &Setup, sharers: usize) -> Self {
         Self {
             order,
             limit,
-            memory: memory.clone(),
+            memory: setup.memory.clone(),
+            rules: setup.context.rules.clone(),
             sharers,
             gathered: Vec::new(),
             rows: 0,
             bytes: 0,
-            reservation: memory.reservation(),
+            reservation: setup.memory.reservation(),
             threshold: None,
             writer: RunWriter::default(),
             runs: Vec::new(),
@@ -95,10 +98,10 @@ impl Sorter {
             }
             None => SortedRows::Waiting,
         };
-        let Self { order, limit, memory, sharers, reservation, writer, mut runs, .. } = self;
+        let Self { order, limit, memory, rules, sharers, reservation, writer, mut runs, .. } = self;
         runs.extend(writer.finish());
         let wanted = limit.unwrap_or(usize::MAX);
-        Ok(Sorted { order, wanted, memory, sharers, reservation, source, runs: runs.into(), longer: None })
+        Ok(Sorted { order, wanted, memory, rules, sharers, reservation, source, runs: runs.into(), longer: None })
     }
 
     fn before_threshold(&self, batch: Batch) -> Result<Batch> {
@@ -153,7 +156,7 @@ impl Sorter {
         }
         (self.rows, self.bytes) = (0, 0);
         let rows = block::concat(std::mem::take(&mut self.gathered))?;
-        let positions = sorted_positions(&rows, &self.order)?;
+        let positions = sorted_positions(&rows, &self.order, &self.rules)?;
         let end = rows.rows().min(self.limit.unwrap_or(usize::MAX));
         let run = MemoryRun { widths: Widths::of(rows.columns()), rows, positions, next: 0, end };
         if self.limit == Some(end) {
@@ -261,6 +264,7 @@ pub struct Sorted {
     order: Vec<Order>,
     wanted: usize,
     memory: Account,
+    rules: Rules,
     sharers: usize,
     reservation: Reservation,
     source: SortedRows,
@@ -348,7 +352,8 @@ impl Sorted {
             self.longer.get_or_insert_default().start_run();
         }
         let block_bytes = if self.longer.is_some() { BLOCK_BYTES / 2 } else { BLOCK_BYTES };
-        self.source = SortedRows::Merging(Merge::new(self.order.clone(), readers.len(), block_bytes), readers);
+        self.source =
+            SortedRows::Merging(Merge::new(self.order.clone(), readers.len(), block_bytes, &self.rules), readers);
         Ok(Some(no_rows()))
     }
 }

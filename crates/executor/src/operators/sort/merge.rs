@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use expr::{Column, Context, SortKey};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result};
+use model::{Batch, Result, Rules};
 
 use super::permutation::sorted_positions;
 use crate::rowset::block;
@@ -30,6 +30,7 @@ pub struct Merge {
     inputs: Vec<Input>,
     output: VecDeque<Batch>,
     output_bytes: usize,
+    rules: Rules,
 }
 
 enum Input {
@@ -53,8 +54,14 @@ impl Head {
 }
 
 impl Merge {
-    pub fn new(order: Vec<Order>, inputs: usize, output_bytes: usize) -> Self {
-        Self { order, inputs: (0..inputs).map(|_| Input::Hungry).collect(), output: VecDeque::new(), output_bytes }
+    pub fn new(order: Vec<Order>, inputs: usize, output_bytes: usize, rules: &Rules) -> Self {
+        Self {
+            order,
+            inputs: (0..inputs).map(|_| Input::Hungry).collect(),
+            output: VecDeque::new(),
+            output_bytes,
+            rules: rules.clone(),
+        }
     }
 
     pub fn feed(&mut self, input: usize, batch: Option<Batch>) -> Result<()> {
@@ -103,7 +110,8 @@ impl Merge {
             1 => slices.remove(0),
             _ => {
                 let rows = block::concat(slices)?;
-                sorted_positions(&rows, &self.order)?.map_or(Ok(rows.clone()), |positions| rows.take(&positions))?
+                sorted_positions(&rows, &self.order, &self.rules)?
+                    .map_or(Ok(rows.clone()), |positions| rows.take(&positions))?
             }
         };
         self.output.extend(block::pieces(&merged, self.output_bytes));
@@ -147,7 +155,7 @@ impl Merger {
     pub fn new(keys: &[SortKey], columns: &[Column], inputs: usize, context: &Context) -> Result<Self> {
         let mut projection = Projection::new(columns.iter().map(|column| column.id).collect(), context);
         let outputs = columns.iter().map(|&column| projection.add(&column.into())).collect::<Result<_>>()?;
-        let merge = Merge::new(Order::of_keys(keys, &mut projection)?, inputs, BATCH_BYTES / 4);
+        let merge = Merge::new(Order::of_keys(keys, &mut projection)?, inputs, BATCH_BYTES / 4, &context.rules);
         Ok(Self { projection, outputs, merge })
     }
 

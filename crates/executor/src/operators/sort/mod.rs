@@ -50,7 +50,7 @@ struct Sort {
 
 impl Sort {
     fn sorter(&self, sharers: usize) -> Sorter {
-        Sorter::new(self.order.clone(), self.limit, &self.setup.memory, sharers)
+        Sorter::new(self.order.clone(), self.limit, &self.setup, sharers)
     }
 }
 

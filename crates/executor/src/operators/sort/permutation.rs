@@ -10,12 +10,14 @@
 use std::ops::Range;
 
 use arrow::array::{Array, BinaryArray, UInt32Array};
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Rule, Rules};
 
 use super::radix;
 use super::strings::{self, CHUNK_BYTES};
 use crate::rowset::block::longest_string;
-use crate::rowset::key::{Key, KeyValues, Order, are_all_equal, bits_for, fill_nulls, first_valid, range_of};
+use crate::rowset::key::{
+    Key, KeyValues, Order, are_all_equal, bits_for, compare_rows, fill_nulls, first_valid, range_of,
+};
 
 /// Strings that still tie after so many chunks are ranked.
 const MOST_CHUNKS: usize = 3;
@@ -34,9 +36,12 @@ pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
 }
 
 /// The positions of the rows in order, or `None` if they already are.
-pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32Array>> {
+pub fn sorted_positions(batch: &Batch, order: &[Order], rules: &Rules) -> Result<Option<UInt32Array>> {
     if batch.rows() < 2 {
         return Ok(None);
+    }
+    if !rules.try_fire(Rule::RadixSort) {
+        return compared_positions(batch, order);
     }
     let mut sort = DigitSort::new(batch.rows());
     for order in order {
@@ -52,10 +57,18 @@ pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32A
                 sort.append(&fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref())), order.descending);
             }),
             KeyValues::Bytes(strings) if nulls.is_none() && are_all_equal(&strings) => {}
-            KeyValues::Bytes(strings) => sort.append_strings(&strings, order.descending),
+            KeyValues::Bytes(strings) => sort.append_strings(&strings, order.descending, rules),
         }
     }
     Ok(sort.finish())
+}
+
+/// The same by a stable comparison sort.
+fn compared_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32Array>> {
+    let keys = Key::of_batch(batch, order)?;
+    let mut positions: Vec<u32> = (0..batch.rows() as u32).collect();
+    positions.sort_by(|&a, &b| compare_rows(&keys, a as usize, &keys, b as usize, order));
+    Ok((!positions.is_sorted()).then(|| positions.into()))
 }
 
 struct DigitSort {
@@ -95,8 +108,8 @@ impl DigitSort {
         }
     }
 
-    fn append_strings(&mut self, values: &BinaryArray, descending: bool) {
-        if !self.ties.is_empty() && strings::are_mostly_distinct(values) {
+    fn append_strings(&mut self, values: &BinaryArray, descending: bool, rules: &Rules) {
+        if !self.ties.is_empty() && strings::are_mostly_distinct(values) && rules.try_fire(Rule::StringPrefixSort) {
             let shared = strings::shared_prefix(values.iter().flatten());
             let longest = longest_string(values.offsets());
             for start in (shared..longest).step_by(CHUNK_BYTES).take(MOST_CHUNKS) {

@@ -111,7 +111,7 @@ enum Output {
 
 impl Window {
     fn sorter(&self) -> Sorter {
-        Sorter::new(self.order.clone(), None, &self.setup.memory, self.setup.workers.max(2))
+        Sorter::new(self.order.clone(), None, &self.setup, self.setup.workers.max(2))
     }
 
     fn split(&self, sorter: Sorter) -> Result<Bucket> {
