@@ -19,6 +19,8 @@ use crate::round::{error, must};
 /// A number, and a date or an interval.
 const OVERFLOWS: [&str; 2] = ["22003", "22008"];
 const TOO_MANY_DIGITS: &str = "numeric field overflow";
+/// PostgreSQL may now compute what its own plan skipped. If it runs out of time, nothing is proved.
+const PROOF_TIMEOUT: &str = "'60s'";
 const SET_OPERATORS: [&str; 3] = ["UNION", "INTERSECT", "EXCEPT"];
 
 #[derive(Debug, PartialEq)]
@@ -44,7 +46,7 @@ pub async fn prove(postgres: &mut Wire, sql: &str, failure: (&str, &str)) -> Opt
 
 async fn any_fails(postgres: &mut Wire, setup: &str, statements: &[String], failure: (&str, &str)) -> bool {
     for sql in statements {
-        must(postgres, &format!("BEGIN; {setup}")).await;
+        must(postgres, &format!("BEGIN; SET LOCAL statement_timeout = {PROOF_TIMEOUT}; {setup}")).await;
         let replies = postgres.query(sql).await;
         must(postgres, "ROLLBACK").await;
         if error(&replies) == Some(failure) {

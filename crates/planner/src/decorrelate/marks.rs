@@ -100,7 +100,7 @@ impl Decorrelator<'_> {
             is_doubtful.push(doubt.into());
         }
         let mut doubt = any(is_doubtful);
-        if null_as.is_none() {
+        if null_as != Some(true) {
             doubt = Expr::And(vec![doubt, Expr::null(Type::Bool)]);
         }
         let value = Expr::Or(vec![found.into(), doubt]);

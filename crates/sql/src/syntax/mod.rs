@@ -41,7 +41,7 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
 fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
     let error = parse(grammar::before_bad_escape(sql)?).err()?;
     // An error at the end of that text says only that it was cut short.
-    (error.state == SqlState::SYNTAX_ERROR && error.message.contains(" at or near ")).then_some(error)
+    (error.state == SqlState::SYNTAX_ERROR && !error.message.ends_with(" at end of input")).then_some(error)
 }
 
 fn parse_statement(mut text: Text) -> Result<Command> {

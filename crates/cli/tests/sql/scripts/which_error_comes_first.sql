@@ -18,6 +18,7 @@ SELECT 'bab' LIKE '%a\';
 SELECT 1 1, E'\xff';
 SELECT 1_0, E'a', E'\xfe';
 SELECT 1 < 2 < 3, e'\u12';
+SELECT U&'\zz' ~ E'\xff';
 SELECT E'\xfe', 1 1;
 SELECT (E'a' || E'\u12' 1;
 SELECT 1 1 NOT E'\0';
