@@ -77,13 +77,23 @@ A view or default that an earlier version stored, in syntax that only sqlparser 
 numbers and strings, and every keyword in ten places where a name may stand. Its first runs found that `$0a` was accepted, that COLLATE was
 accepted on a number, three wrong SQLSTATEs, and a wrong column name for a subquery under CASE and a cast.
 
-It tolerates four things that are not syntax. Of two mistakes in one statement, either may be reported. An operand that would divide by zero
-is not computed once the other is NULL. A LIKE pattern that ends in its escape always fails. And `||/` is left out, because our cube root of 6 differs from PostgreSQL's in the last digit.
+Of two mistakes that are not of syntax, either may be reported, and Ledgerline may refuse with 0A000 or 22003. For a while the fuzzer also tolerated three
+differences and left out `||/`. Those exceptions are gone, and Ledgerline was changed instead (see `which_error_comes_first.sql`):
+
+- A LIKE pattern that ends in its escape fails only if matching gets that far.
+- A syntax error is reported ahead of a bad escape in a later string. The scanner does not say where it failed, so that place is found by bisection.
+- A constant that fails is no longer hidden by a NULL beside it, or by a later operand of AND or OR.
+
+**The long run now fails**, on one statement in 50,000 (seeds 1018852, 1072554, 1113186 and 1186676). Each has a failing constant such as `3 % 0` in a branch that a subquery's
+value keeps the row from. PostgreSQL fails while planning, and Ledgerline answers. Failing there too was not built: we fold constants that PostgreSQL does not, such as
+the results of stable functions, so it would refuse statements that are properly guarded.
 
 | Run | Same answer | Same syntax error | Another error on both | Tolerated | Different |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | The old parser, the 3,000 statements that CI runs | 1,977 | 242 | 222 | 1 | 558 |
-| This one, 200,000 from seed 1,000,000 | 153,569 | 26,096 | 20,322 | 13 | 0 |
+| This one with the exceptions, 200,000 from seed 1,000,000 | 153,569 | 26,096 | 20,322 | 13 | 0 |
+| Without the exceptions, before those changes, 70,000 from that seed | 53,504 | 8,964 | 7,490 | 0 | 42 |
+| After them, 210,000 from that seed | 160,405 | 27,287 | 22,304 | 0 | 4 |
 
 The long run first showed 11 differences. Seven were SQLSTATEs for a type's modifiers, which we mended, and four were the LIKE pattern.
 

@@ -202,6 +202,9 @@ This makes the fuzzer accept statements that it used to report. Each is printed,
 A subquery in an expression is never excused, nor is a division by zero or an overflow in a column that the statement does not name.
 The digits are counted as PostgreSQL prints them, with trailing zeros: the product of seed 1521051 has 35 before its point and four zeros after.
 
+Replayed from their scripts, five of the six are proved. **Seed 1304027 is not**, and stays a finding: PostgreSQL does not finish its subquery in the 60 s that a proof may take.
+With a planted bug, by which any function of two arguments that gave a numeric raised 22003 on a batch of over 50 rows, two rounds had three findings and excused nothing.
+
 A shard with a finding used to stop before it looked for panics and passed memory caps, and now always looks. A timeout is still a finding.
 It now says whether the plan's operators were making rows, and how long the statement takes under default settings.
 
@@ -210,3 +213,4 @@ It now says whether the plan's operators were making rows, and how long the stat
 Five methods of decorrelation and four fast paths of sorting and grouping became rules, and `subquery_after_limit` is one again.
 [rules.md](../docs/rules.md#what-is-not-a-rule) says why the rest are not. Without `subquery_after_limit`, the fuzzer's pattern for it tries every pair of rows,
 which is what timed out before. So while that rule is disabled, the pattern takes a small table, as the fuzzer's other joins without an equality do.
+My first fallback for `two_valued_in` read NULL as true. The fuzzer found that in its first round, and so did the rule's own case.

@@ -20,7 +20,7 @@ SELECT 1_0, E'a', E'\xfe';
 SELECT 1 < 2 < 3, e'\u12';
 SELECT U&'\zz' ~ E'\xff';
 SELECT E'\xfe', 1 1;
-SELECT (E'a' || E'\u12' 1;
+SELECT (E'a' || E'\u12') 1;
 SELECT 1 1 NOT E'\0';
 SELECT true BETWEEN NOT E'\0';
 
