@@ -214,3 +214,6 @@ Five methods of decorrelation and four fast paths of sorting and grouping became
 [rules.md](../docs/rules.md#what-is-not-a-rule) says why the rest are not. Without `subquery_after_limit`, the fuzzer's pattern for it tries every pair of rows,
 which is what timed out before. So while that rule is disabled, the pattern takes a small table, as the fuzzer's other joins without an equality do.
 My first fallback for `two_valued_in` read NULL as true. The fuzzer found that in its first round, and so did the rule's own case.
+
+The new switches also showed an old **wrong answer**. A domain held one of several equal values, so a subquery that printed an outer `0.00` could give `0`,
+and one that added `1 day` could add `24 hours`. The text of such a column is now part of the domain; see `equal_outer_values.sql`.

@@ -104,15 +104,22 @@ impl Decorrelator<'_> {
         // A left join is the same thing then, and lets the next subquery's domain be read from beneath it.
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
-        let nullable = outer.columns.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
+        let spellings = self.spellings(&outer.columns);
+        let keys: Vec<_> = outer.columns.iter().copied().chain(spellings.iter().map(|(column, _)| *column)).collect();
+        let nullable = keys.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
         let needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
         let mut kept = Vec::new();
         let source = source_of(&mut left, &needed, outer.is_exact, &mut kept);
-        kept.push(self.make_copyable(source)?);
+        // Two copies of a grouping might spell a group's value differently, and would then not join.
+        let groups = |node: &Logical| {
+            matches!(node, Logical::Aggregate { .. } | Logical::GroupingSets { .. } | Logical::Recursive { .. })
+        };
+        let must_be_stored = !spellings.is_empty() && contains(source, &groups);
+        kept.push(if must_be_stored { self.store(source)? } else { self.make_copyable(source)? });
         let reaching = source.clone().filter(outer.guard.clone());
         let mut values = match outer.columns.is_empty() {
             true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
-            false => reaching.aggregate(outer.columns.clone(), Vec::new()),
+            false => reaching.extend(spellings.clone()).aggregate(keys.clone(), Vec::new()),
         };
         // Gates and inner subqueries read the domain many times. Copies of copies would multiply at each level.
         let has_inner_subqueries = contains(&right, &joins_subquery);
@@ -124,9 +131,11 @@ impl Decorrelator<'_> {
         }
         let mut conjuncts = Vec::new();
         if !outer.columns.is_empty() {
+            let outer = &Outer { columns: keys, guard: outer.guard.clone(), is_exact: outer.is_exact };
             let mut domain = Domain { outer, values, nullable, recursions: HashMap::new() };
             let carried = self.push_into(&mut right, &mut domain)?;
             conjuncts = domain.same_value(&outer.columns, &carried);
+            conjuncts.iter_mut().for_each(|conjunct| substitute(conjunct, &spellings));
         }
         if has_inner_subqueries {
             self.rewrite(&mut right)?;
@@ -134,6 +143,17 @@ impl Decorrelator<'_> {
         let condition = Expr::all([conjuncts, condition.into_conjuncts()].concat());
         let join = self.independent_join(left, kind, right, condition)?;
         Ok(kept.into_iter().rfold(join, |body, kept| kept.around(body)))
+    }
+
+    /// A subquery can tell `0` from `0.00`, or `1 day` from `24 hours`, although they are equal. So the text of each
+    /// outer column of such a type is one more column of the domain.
+    fn spellings(&mut self, outer: &[Column]) -> Vec<(Column, Expr)> {
+        let has_spellings = |ty: Type| matches!(ty, Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval);
+        let spell = |column: &Column| {
+            let text = Expr::Cast { input: Box::new((*column).into()), to: Type::Text, explicit: true };
+            (self.columns.add("spelling", Type::Text), text)
+        };
+        outer.iter().filter(|column| has_spellings(column.ty.element().unwrap_or(column.ty))).map(spell).collect()
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<Pushed> {

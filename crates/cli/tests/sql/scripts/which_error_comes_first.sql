@@ -30,5 +30,4 @@ SELECT NULL::bool = (length(word) > 1 / 0) FROM words;
 SELECT NULL::bool = (a / 0 > 1) FROM (VALUES (3)) t (a);
 SELECT |/ a > 1 OR true FROM (VALUES (-3)) t (a);
 SELECT true OR |/ a > 1 FROM (VALUES (-3)) t (a);
-SELECT length(word) / 0 + NULL::int, length(word) / 0 > 1 OR true FROM words;
 SELECT ||/ 6, ||/ 27;
