@@ -13,7 +13,7 @@ mod query;
 mod record;
 mod writer;
 
-use expr::Expr;
+use expr::{Coercion, Expr};
 pub use expression::ROW_ARRAY_OFFSET;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
 use model::{ObjectId, Registry, Result, Type};
@@ -95,7 +95,12 @@ impl<'a> Binder<'a> {
     pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
         let Some(definition) = &column.default else { return Ok(Expr::null(column.ty)) };
         let default = parse_expr(&exact_sql(&self.catalog, definition, &[])?)?;
-        self.default_value(&default, column)
+        let value = self.default_value(&default, column)?;
+        // As in PostgreSQL, a literal that does not fit the column fails the statement even if it has no rows.
+        if !self.is_describing() && matches!(&value, Expr::Cast { input, .. } if matches!(**input, Expr::Literal(..))) {
+            self.constant(&value)?;
+        }
+        Ok(value)
     }
 
     pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {
@@ -107,7 +112,12 @@ impl<'a> Binder<'a> {
         let outer = std::mem::take(&mut self.levels);
         let value = self.standalone(Clause::Default, default);
         self.levels = outer;
-        assign(value?, column, "default expression")
+        let mut value = value?;
+        // A literal that is too long for the column fails only when the default is used.
+        if value.ty() == Type::Unknown {
+            value = expr::coerce(value, column.ty.unconstrained(), Coercion::Assignment)?;
+        }
+        assign(value, column, "default expression")
     }
 
     fn row_condition(&mut self, condition: &ast::Expr, row: Source) -> Result<Expr> {
