@@ -21,6 +21,9 @@ const FIRST: RuleSet = RuleSet::of(&[
     BuildSideReordering, EmptyBuildShortCircuit, ProbeSideSkipping, NullBuildKeySkipping, ClusteredGrouping,
     PercentileSelection, PartitionedSortAggregation, ElasticMotionBuffers, VectorizedKernels, SpeculativeEvaluation,
     DictionaryEvaluation, DateLookupTable, CaseToDictionary, HashedInList,
+    // Release 0.1 did these too, without a switch.
+    SubqueryAfterLimit, LateralFlattening, PredicateLifting, AnyToExtremes, TwoValuedIn, SubplanCopying,
+    PerfectHashGrouping, PartialAggregationBypass, RadixSort, StringPrefixSort,
 ]);
 
 impl Rule {
