@@ -35,7 +35,7 @@ impl Expr {
             Expr::Parameter(number, _) => format!("${number}"),
             Expr::Cast { input, to, .. } if is_lossless_cast(input.ty(), *to) => input.to_sql(name),
             Expr::Cast { input, to, .. } => format!("{}::{}", operand(input), type_name(*to)),
-            Expr::Call { name, args, .. } if name == crate::MEAN => joined(args, " / "),
+            Expr::Call { args, .. } if self.meaning() == Some(crate::Meaning::Average) => joined(args, " / "),
             Expr::Call { name, args, .. } if self.looseness() == 0 => format!("{name}({})", list(args)),
             Expr::Call { name, args, .. } if args.len() == 1 => format!("{name}{}", operand(&args[0])),
             Expr::Call { name, args, .. } => joined(args, &format!(" {name} ")),

@@ -16,5 +16,5 @@ mod window;
 pub use columns::Columns;
 pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
 pub use grid::{Grid, MotionPeers};
-pub use properties::{BreakerKind, Flow, Properties};
+pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

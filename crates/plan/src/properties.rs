@@ -1,7 +1,11 @@
-//! What the planner and the executor must know about each physical operator.
+//! What the planner and the executor must know about each operator.
 //!
-//! [`Operator::properties`] names every operator, so a new one does not compile until it has been given its own.
+//! [`Operator::properties`] and [`Logical::properties`] name every operator, so a new one does not compile until it has
+//! been given its own.
 
+use expr::Expr;
+
+use crate::logical::{JoinKind, Logical};
 use crate::physical::{Gang, Node, Operator};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +20,8 @@ pub struct Properties {
     /// Whether it uses the network, the store or a session, rather than only what belongs to its query.
     /// The memory guard does not unwind such an operator.
     pub shares_state: bool,
+    /// Whether, in a recursion's step, it may output other rows in each round although its inputs do not.
+    pub varies_between_rounds: bool,
 }
 
 /// When an operator reads its inputs.
@@ -48,18 +54,20 @@ impl Operator {
             keeps_order: false,
             keeps_row_ids_local: true,
             shares_state: false,
+            varies_between_rounds: false,
         };
         let breaker = |kind| Properties { flow: Flow::Breaker(kind), ..plain };
         match self {
-            // These reach the store only through calls that the memory guard never refuses.
-            Operator::Scan(_) | Operator::ParseCopy(_) | Operator::ReadParquet { .. } => plain,
+            // Scans and loads reach the store only through calls that the memory guard never refuses.
+            Operator::Scan(scan) => Properties { varies_between_rounds: !scan.runtime_filters.is_empty(), ..plain },
+            Operator::ParseCopy(_) | Operator::ReadParquet { .. } => plain,
+            Operator::CteScan { .. } => Properties { varies_between_rounds: true, ..plain },
             Operator::Values { .. }
             | Operator::SplitFiles { .. }
             | Operator::Series { .. }
             | Operator::Aggregate { partial: true, .. }
             | Operator::PartitionTopN(_)
             | Operator::UnionAll { .. }
-            | Operator::CteScan { .. }
             | Operator::OnlyOn(_) => plain,
             Operator::SystemScan { .. } | Operator::ClientData => Properties { shares_state: true, ..plain },
             Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } => {
@@ -94,5 +102,49 @@ impl Node {
     /// Whether reading this node's rows changes a table.
     pub fn writes_when_read(&self) -> bool {
         self.operator.properties().writes || self.streamed_inputs().iter().any(Node::writes_when_read)
+    }
+}
+
+/// What is true of a logical node itself, apart from its expressions and its inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogicalProperties {
+    /// Whether it changes a table, and so must run even if nobody wants its rows.
+    pub writes: bool,
+    /// Whether some row of its inputs could make it raise an error. This is asked of subqueries, which neither load nor
+    /// write, so the errors of doing that are not counted.
+    pub can_fail: bool,
+    /// Whether it may output a row although no input gives it one.
+    pub makes_rows_from_none: bool,
+}
+
+impl Logical {
+    pub fn properties(&self) -> LogicalProperties {
+        let plain = LogicalProperties { writes: false, can_fail: false, makes_rows_from_none: false };
+        match self {
+            Logical::Scan(_)
+            | Logical::SystemScan(_)
+            | Logical::Values { .. }
+            | Logical::CopyIn(_)
+            | Logical::CteScan { .. }
+            | Logical::GroupingSets { .. } => LogicalProperties { makes_rows_from_none: true, ..plain },
+            Logical::Aggregate { keys, .. } => LogicalProperties { makes_rows_from_none: keys.is_empty(), ..plain },
+            Logical::Join { kind, right, .. } => {
+                LogicalProperties { can_fail: *kind == JoinKind::Single && !right.has_at_most_one_row(), ..plain }
+            }
+            Logical::Series { series, .. } => {
+                let advances =
+                    matches!(&series.step, Expr::Literal(step, _) if step.as_int().is_some_and(|step| step != 0));
+                LogicalProperties { can_fail: !advances, ..plain }
+            }
+            Logical::Filter { .. }
+            | Logical::Project { .. }
+            | Logical::Window { .. }
+            | Logical::Sort { .. }
+            | Logical::Limit { .. }
+            | Logical::UnionAll { .. }
+            | Logical::With { .. }
+            | Logical::Recursive { .. } => plain,
+            Logical::Insert { .. } | Logical::Delete { .. } => LogicalProperties { writes: true, ..plain },
+        }
     }
 }

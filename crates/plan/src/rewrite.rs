@@ -41,26 +41,7 @@ impl Logical {
 
     /// Whether this node itself changes a table.
     pub fn writes(&self) -> bool {
-        match self {
-            Logical::Insert { .. } | Logical::Delete { .. } => true,
-            Logical::Scan(_)
-            | Logical::SystemScan(_)
-            | Logical::Values { .. }
-            | Logical::CopyIn(_)
-            | Logical::Series { .. }
-            | Logical::Filter { .. }
-            | Logical::Project { .. }
-            | Logical::Join { .. }
-            | Logical::Aggregate { .. }
-            | Logical::GroupingSets { .. }
-            | Logical::Window { .. }
-            | Logical::Sort { .. }
-            | Logical::Limit { .. }
-            | Logical::UnionAll { .. }
-            | Logical::With { .. }
-            | Logical::CteScan { .. }
-            | Logical::Recursive { .. } => false,
-        }
+        self.properties().writes
     }
 
     /// Whether its shape alone shows that it outputs one row or none.

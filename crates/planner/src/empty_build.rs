@@ -35,21 +35,26 @@ fn writes(operator: &Operator) -> bool {
     operator.properties().writes
 }
 
+/// One site runs a recursion's rounds, and the others know nothing of them.
+fn runs_in_rounds(operator: &Operator) -> bool {
+    operator.properties().flow == Flow::Recursive
+}
+
 fn is_computed_beforehand(operator: &Operator) -> bool {
     matches!(operator.properties().flow, Flow::Breaker(_)) || matches!(operator, Operator::CteScan { .. })
 }
 
 fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    match &mut node.operator {
-        // One site runs a recursion's rounds, and the others know nothing of them.
-        Operator::Recursive { .. } => return Ok(()),
-        Operator::Join(join) if !join.kind.keeps_unmatched_probe_rows() => {
-            let probe = &node.inputs[0];
-            if contains(probe, &is_computed_beforehand) && !contains(probe, &writes) {
-                join.emptiness_exchange = Some(motions.take()?);
-            }
+    if runs_in_rounds(&node.operator) {
+        return Ok(());
+    }
+    if let Operator::Join(join) = &mut node.operator
+        && !join.kind.keeps_unmatched_probe_rows()
+    {
+        let probe = &node.inputs[0];
+        if contains(probe, &is_computed_beforehand) && !contains(probe, &writes) {
+            join.emptiness_exchange = Some(motions.take()?);
         }
-        _ => {}
     }
     node.inputs.iter_mut().try_for_each(|input| mark_joins(input, motions))
 }
@@ -86,7 +91,7 @@ fn way_to_skippable_reader(mut node: &Node, cte: CteId) -> Option<Vec<usize>> {
         let (Some((position, reader)), None) = (readers.next(), readers.next()) else { return found };
         way.push(position);
         match &node.operator {
-            Operator::Recursive { .. } => return found,
+            operator if runs_in_rounds(operator) => return found,
             Operator::Join(Join { emptiness_exchange, .. }) if position == 0 => {
                 held_rows += node.inputs[1].estimated_rows;
                 if held_rows > MOST_HELD_ROWS {

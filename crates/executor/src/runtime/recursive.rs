@@ -91,32 +91,8 @@ impl Step {
 
     /// Whether `node` is sure to output the same rows in every round.
     fn is_constant(&self, node: &Node) -> bool {
-        let varies = match &node.operator {
-            Operator::CteScan { .. } => !self.constant.contains_key(&node.id),
-            Operator::Scan(scan) => !scan.runtime_filters.is_empty(),
-            Operator::SystemScan { .. }
-            | Operator::Values { .. }
-            | Operator::ClientData
-            | Operator::SplitFiles { .. }
-            | Operator::ParseCopy(_)
-            | Operator::ReadParquet { .. }
-            | Operator::Series { .. }
-            | Operator::Filter(_)
-            | Operator::Project(_)
-            | Operator::Join(_)
-            | Operator::Aggregate { .. }
-            | Operator::Window(_)
-            | Operator::PartitionTopN(_)
-            | Operator::Sort { .. }
-            | Operator::Limit { .. }
-            | Operator::UnionAll { .. }
-            | Operator::With { .. }
-            | Operator::Recursive { .. }
-            | Operator::Motion(_)
-            | Operator::OnlyOn(_)
-            | Operator::Delete { .. }
-            | Operator::Insert { .. } => false,
-        };
+        let is_constant_cte = matches!(node.operator, Operator::CteScan { .. }) && self.constant.contains_key(&node.id);
+        let varies = node.operator.properties().varies_between_rounds && !is_constant_cte;
         !varies && node.inputs.iter().all(|input| self.is_constant(input))
     }
 }

@@ -7,7 +7,7 @@ use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Result, Type};
 
 use super::call::Row;
-use super::{ANY, ANY_ARRAY, Overload, function, ok};
+use super::{ANY, ANY_ARRAY, Meaning, Overload, function, ok};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
 use crate::value_formats::text;
@@ -16,6 +16,7 @@ use crate::{CompareOp, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[
     making(function("array", &[ANY], ANY, |r| array::collect((0..r.count()).map(|at| Ok(r.cell(at))), r.ty(0))))
+        .means(Meaning::ArrayOfArguments)
         .variadic()
         .sees_nulls(),
     function("subscript", &[ANY_ARRAY, Int4], ANY, subscript).refined(|args| args[0].ty().element()).infallible(),
@@ -32,12 +33,18 @@ pub const FUNCTIONS: &[Overload] = &[
         (Cell::Null, other) | (other, Cell::Null) => Ok(other),
         _ => joined([r.bytes(0), r.bytes(1)]),
     }))
+    .keeps_lower_bound()
     .sees_nulls(),
-    making(function("array_append", &[ANY_ARRAY, ANY], ANY, |r| joined([or_empty(r, 0), &single(r, 1)?]))).sees_nulls(),
-    making(function("array_prepend", &[ANY, ANY_ARRAY], ANY, |r| joined([&single(r, 0)?, or_empty(r, 1)])))
+    making(function("array_append", &[ANY_ARRAY, ANY], ANY, |r| joined([or_empty(r, 0), &single(r, 1)?])))
+        .keeps_lower_bound()
         .sees_nulls(),
-    making(function("array_remove", &[ANY_ARRAY, ANY], ANY, |r| replace(r, &[]))).sees_nulls(),
-    making(function("array_replace", &[ANY_ARRAY, ANY, ANY], ANY, |r| replace(r, &single(r, 2)?))).sees_nulls(),
+    making(function("array_prepend", &[ANY, ANY_ARRAY], ANY, |r| joined([&single(r, 0)?, or_empty(r, 1)])))
+        .keeps_lower_bound()
+        .sees_nulls(),
+    making(function("array_remove", &[ANY_ARRAY, ANY], ANY, |r| replace(r, &[]))).keeps_lower_bound().sees_nulls(),
+    making(function("array_replace", &[ANY_ARRAY, ANY, ANY], ANY, |r| replace(r, &single(r, 2)?)))
+        .keeps_lower_bound()
+        .sees_nulls(),
     making(function("trim_array", &[ANY_ARRAY, Int4], ANY, trim)),
     function("array_position", &[ANY_ARRAY, ANY, Int4], Int4, position).optional(1).sees_nulls(),
     function("array_positions", &[ANY_ARRAY, ANY], Type::INT4_ARRAY, |r| match r.cell(0) {
@@ -45,11 +52,14 @@ pub const FUNCTIONS: &[Overload] = &[
         _ => array::collect(positions(r)?.map(ok), Int4),
     })
     .sees_nulls(),
-    function("@>", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 0)?.all(|found| found))),
-    function("<@", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 1)?.all(|found| found))),
+    function("@>", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 0)?.all(|found| found)))
+        .means(Meaning::Containment),
+    function("<@", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 1)?.all(|found| found)))
+        .means(Meaning::Containment),
     function("&&", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| {
         ok(found_in(r, usize::from(r.call.are_literals(&[1])))?.any(|found| found))
-    }),
+    })
+    .means(Meaning::Containment),
     function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq)).sees_nulls(),
     function("<>any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::NotEq)).sees_nulls(),
     function("<any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Lt)).sees_nulls(),

@@ -22,9 +22,11 @@ pub const FUNCTIONS: &[Overload] = &[
     .kernel(null_if)
     .means(Meaning::FirstOrNull),
     choosing(function("greatest", &[ANY], ANY, |r| extreme(r, Ordering::Greater)))
+        .means(Meaning::Extreme)
         .variadic()
         .kernel(|call, args| extremes(call, args, CompareOp::Gt)),
     choosing(function("least", &[ANY], ANY, |r| extreme(r, Ordering::Less)))
+        .means(Meaning::Extreme)
         .variadic()
         .kernel(|call, args| extremes(call, args, CompareOp::Lt)),
     function("num_nulls", &[ANY], Type::Int4, |r| ok(null_count(r))).variadic().sees_nulls(),

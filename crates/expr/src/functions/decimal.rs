@@ -20,14 +20,17 @@ use crate::vector::loops::{array_of, either_null, map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))
+        .means(Meaning::NumericSum)
         .refined(sum_type)
         .kernel(|call, args| add(call, args, 1))
         .infallible_if(has_room),
     function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(r.numeric(0), r.numeric(1))?))
+        .means(Meaning::NumericSum)
         .refined(sum_type)
         .kernel(|call, args| add(call, args, -1))
         .infallible_if(has_room),
     function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(r.numeric(0), r.numeric(1))?))
+        .means(Meaning::NumericProduct)
         .refined(product_type)
         .kernel(multiply)
         .infallible_if(has_room),
@@ -44,14 +47,19 @@ pub const FUNCTIONS: &[Overload] = &[
         .means(Meaning::Remainder),
     function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
-    function("+", &[Numeric], Numeric, |r| ok(r.numeric(0))).refined(same_type).infallible(),
+    function("+", &[Numeric], Numeric, |r| ok(r.numeric(0)))
+        .means(Meaning::NumericWithSign)
+        .refined(same_type)
+        .infallible(),
     function("-", &[Numeric], Numeric, |r| ok(numeric::negate(r.numeric(0))))
+        .means(Meaning::NumericWithSign)
         .refined(same_type)
         .kernel(negate_all)
         .infallible(),
     function("@ abs", &[Numeric], Numeric, |r| {
         ok(model::Numeric { mantissa: r.numeric(0).mantissa.abs(), ..r.numeric(0) })
     })
+    .means(Meaning::NumericWithSign)
     .refined(same_type)
     .kernel(abs_all)
     .infallible(),

@@ -22,18 +22,22 @@ use crate::vector::loops::either_null;
 
 pub const FUNCTIONS: &[Overload] = &[
     function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?))
+        .sees_padding()
         .kernel(|c, a| like_all(c, a, false))
         .infallible()
         .means(Meaning::Like),
     function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?))
+        .sees_padding()
         .kernel(|c, a| negated(like_all(c, a, false)))
         .infallible()
         .means(Meaning::Mismatch),
     function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?))
+        .sees_padding()
         .kernel(|c, a| like_all(c, a, true))
         .infallible()
         .means(Meaning::Like),
     function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?))
+        .sees_padding()
         .kernel(|c, a| negated(like_all(c, a, true)))
         .infallible()
         .means(Meaning::Mismatch),

@@ -94,6 +94,18 @@ pub enum Meaning {
     Average,
     /// Gives its first argument, or NULL.
     FirstOrNull,
+    /// Gives the greatest or the least of its arguments.
+    Extreme,
+    /// Adds or subtracts two numerics. The result has the larger of their scales.
+    NumericSum,
+    /// Multiplies two numerics. The result has the sum of their scales.
+    NumericProduct,
+    /// Gives its one numeric argument, perhaps with the other sign.
+    NumericWithSign,
+    /// Gives the array of its arguments.
+    ArrayOfArguments,
+    /// Tests whether the elements of one array are in another.
+    Containment,
 }
 
 pub(crate) struct Overload {
@@ -112,6 +124,10 @@ pub(crate) struct Overload {
     /// Whether a NULL argument makes the result NULL.
     pub is_strict: bool,
     pub is_volatile: bool,
+    /// Whether the blanks that pad its first argument count.
+    pub sees_padding: bool,
+    /// Whether its result starts at the same subscript as the array that it is given.
+    pub keeps_lower_bound: bool,
     pub is_infallible: Proof,
     pub meaning: Option<Meaning>,
 }
@@ -128,6 +144,8 @@ const fn function(names: &'static str, parameters: &'static [Type], returns: Typ
         kernel: None,
         is_strict: true,
         is_volatile: false,
+        sees_padding: false,
+        keeps_lower_bound: false,
         is_infallible: |_, _| false,
         meaning: None,
     }
@@ -161,6 +179,14 @@ impl Overload {
 
     const fn sees_nulls(self) -> Self {
         Self { is_strict: false, ..self }
+    }
+
+    const fn sees_padding(self) -> Self {
+        Self { sees_padding: true, ..self }
+    }
+
+    const fn keeps_lower_bound(self) -> Self {
+        Self { keeps_lower_bound: true, ..self }
     }
 
     const fn volatile(self) -> Self {

@@ -27,12 +27,17 @@ use crate::vector::Datum;
 use crate::vector::cell::{Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)).kernel(|call, args| match_all(call, args, "")),
+    function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?))
+        .sees_padding()
+        .kernel(|call, args| match_all(call, args, "")),
     function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?))
+        .sees_padding()
         .kernel(|call, args| negated(match_all(call, args, "")))
         .means(Meaning::Mismatch),
-    function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)).kernel(|call, args| match_all(call, args, "i")),
-    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)).means(Meaning::Mismatch),
+    function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?))
+        .sees_padding()
+        .kernel(|call, args| match_all(call, args, "i")),
+    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)).sees_padding().means(Meaning::Mismatch),
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {

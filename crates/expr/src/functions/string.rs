@@ -28,12 +28,13 @@ pub const FUNCTIONS: &[Overload] = &[
     .variadic()
     .sees_nulls(),
     function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
-    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).infallible(),
+    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).sees_padding().infallible(),
     // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
     function("(hide_padding)", &[Text], Text, |r| {
         let unpadded = r.text(0).trim_end_matches(' ');
         ok(unpadded.to_owned() + &"\0".repeat(r.text(0).len() - unpadded.len()))
     })
+    .sees_padding()
     .infallible(),
     function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
     function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),

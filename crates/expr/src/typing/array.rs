@@ -6,7 +6,7 @@ use super::comparison::comparison_type;
 use super::overload::{no_such_function, no_such_operator};
 use super::{Coercion, call, coerce, common_type, unify};
 use crate::array::too_many_dimensions;
-use crate::functions::{ANY, ANY_ARRAY, overloads};
+use crate::functions::{ANY, ANY_ARRAY, Meaning, overloads};
 use crate::{CompareOp, Expr};
 
 pub fn array_type(element: Type) -> Result<Type> {
@@ -34,9 +34,6 @@ pub(super) fn concatenation(left: Type, right: Type) -> Option<&'static str> {
     }
 }
 
-/// The functions whose result starts at the same subscript as their argument.
-const KEEP_LOWER_BOUND: [&str; 5] = ["array_cat", "array_append", "array_prepend", "array_remove", "array_replace"];
-
 /// Leaves the arguments of any other function as they are.
 pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<Expr>> {
     let Some(overload) = overloads(name).first().filter(|each| each.takes_arrays() && each.takes(args.len())) else {
@@ -55,15 +52,16 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
     if elements == [Type::Unknown] {
         return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
     }
-    let is_containment = matches!(name, "@>" | "<@" | "&&");
-    if let (true, [a, b]) = (is_containment, &types[..]) {
+    if overload.meaning == Some(Meaning::Containment)
+        && let [a, b] = &types[..]
+    {
         comparison_type(*a, *b).ok_or_else(mismatch)?;
     }
     let element = common_type(name, &elements).map_err(|_| mismatch())?;
     let convert = |(position, arg): (usize, Expr)| match overload.parameter(position) {
         ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
         // The result would have to start at 0 too, so this cast refuses all but an empty array.
-        ANY_ARRAY if matches!(arg.ty(), Type::ZeroBasedArray(_)) && KEEP_LOWER_BOUND.contains(&name) => {
+        ANY_ARRAY if matches!(arg.ty(), Type::ZeroBasedArray(_)) && overload.keeps_lower_bound => {
             coerce(arg, array_type(element)?, Coercion::Implicit)
         }
         ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),

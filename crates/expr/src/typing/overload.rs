@@ -4,15 +4,12 @@ use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::required;
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
-use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
+use crate::functions::{ANY, Meaning, Overload, family, is_known_but_absent, overloads};
 use crate::type_properties::{Category, classify};
 use crate::{CompareOp, Expr};
 
 /// Rounding to this many places makes zero of whatever `(zero_if_tiny)` does.
 const MOST_PLACES_KEPT: i128 = 22;
-/// The functions for which the blanks that pad their first argument count.
-const SEE_PADDING: [&str; 11] =
-    ["~~", "like", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length", "(hide_padding)"];
 
 /// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
 /// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,
@@ -38,11 +35,11 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     };
     let overload = choose(name, &args.iter().map(Expr::ty).collect::<Vec<_>>())?;
     let pass = |(position, arg)| match overload.parameter(position) {
-        Type::Text if position > 0 || !SEE_PADDING.contains(&name) => pass(key_of(arg), Type::Text),
+        Type::Text if position > 0 || !overload.sees_padding => pass(key_of(arg), Type::Text),
         parameter => pass(arg, parameter),
     };
     let mut args: Vec<Expr> = (0..).zip(args).map(pass).collect::<Result<_>>()?;
-    if matches!(name, "+" | "-") && args.len() == 2 {
+    if overload.meaning == Some(Meaning::NumericSum) {
         let others = [args[1].ty(), args[0].ty()];
         args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
     }

@@ -6,9 +6,9 @@
 use model::{Numeric, Result, SqlState, Type, Value};
 
 use super::{Coercion, call, coerce};
-use crate::Expr;
 use crate::numeric::{MAX_DIGITS, digit_count, digits::parse};
 use crate::type_properties::digits;
+use crate::{Expr, Meaning};
 
 /// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -72,13 +72,16 @@ impl Fixed {
                     }
                 })
             }
-            Expr::Call { name, args, .. } if ["greatest", "least"].contains(&name.as_str()) => {
+            Expr::Call { name, args, .. } if expr.meaning() == Some(Meaning::Extreme) => {
                 Fixed::of_choice(args.iter(), |args| Expr::Call { name: name.clone(), ty: args[0].ty(), args })
             }
-            Expr::Call { name, args, .. } if ["+", "-", "*", "abs"].contains(&name.as_str()) => {
+            Expr::Call { name, args, .. }
+                if let Some(meaning @ (Meaning::NumericSum | Meaning::NumericProduct | Meaning::NumericWithSign)) =
+                    expr.meaning() =>
+            {
                 let args = args.iter().map(Fixed::of).collect::<Option<Vec<_>>>()?;
                 let scales = args.iter().map(|arg| arg.least_scale);
-                let least_scale = if name == "*" { scales.sum() } else { scales.max()? };
+                let least_scale = if meaning == Meaning::NumericProduct { scales.sum() } else { scales.max()? };
                 let expr = call(name, args.into_iter().map(|arg| arg.expr).collect()).ok()?;
                 (expr.ty() != Type::Numeric).then_some(Fixed { expr, least_scale })
             }

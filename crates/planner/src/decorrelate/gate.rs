@@ -15,31 +15,7 @@ use crate::scalar::ids;
 
 /// Whether some row could make this node raise an error.
 pub(super) fn node_can_fail(node: &Logical) -> bool {
-    let fails_by_itself = match node {
-        Logical::Join { kind: JoinKind::Single, right, .. } => !right.has_at_most_one_row(),
-        Logical::Series { series, .. } => {
-            !matches!(&series.step, Expr::Literal(step, _) if step.as_int().is_some_and(|step| step != 0))
-        }
-        Logical::Scan(_)
-        | Logical::SystemScan(_)
-        | Logical::Values { .. }
-        | Logical::CopyIn(_)
-        | Logical::Filter { .. }
-        | Logical::Project { .. }
-        | Logical::Join { .. }
-        | Logical::Aggregate { .. }
-        | Logical::GroupingSets { .. }
-        | Logical::Window { .. }
-        | Logical::Sort { .. }
-        | Logical::Limit { .. }
-        | Logical::UnionAll { .. }
-        | Logical::With { .. }
-        | Logical::CteScan { .. }
-        | Logical::Recursive { .. }
-        | Logical::Delete { .. }
-        | Logical::Insert { .. } => false,
-    };
-    fails_by_itself || node.exprs().into_iter().any(Expr::can_fail)
+    node.properties().can_fail || node.exprs().into_iter().any(Expr::can_fail)
 }
 
 pub(super) fn can_fail(plan: &Logical) -> bool {
@@ -65,12 +41,7 @@ impl Decorrelator<'_> {
                 *node = self.gated(input.take().filter(Expr::all(early)), domain)?.filter(Expr::all(late));
             }
         }
-        let makes_rows_from_none = match &*node {
-            Logical::Aggregate { keys, .. } => keys.is_empty(),
-            Logical::GroupingSets { .. } => true,
-            other => other.inputs().is_empty(),
-        };
-        if feeds_failure && makes_rows_from_none {
+        if feeds_failure && node.properties().makes_rows_from_none {
             *node = self.gated(node.take(), domain)?;
         }
         Ok(())

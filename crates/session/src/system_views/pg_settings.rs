@@ -16,6 +16,9 @@ use system::{Args, IntoValue, Module, NULL, array, function, relation};
 use super::Live;
 use crate::settings::{self, Kind, Settings};
 
+/// The functions that read and write a setting. This module both declares them and orders their calls.
+const CURRENT_SETTING: &str = "current_setting";
+const SET_CONFIG: &str = "set_config";
 /// One statement may make so many. Each has been checked to be of a bounded size.
 const MOST_ASSIGNMENTS: usize = 100;
 /// These settings are kept by the transaction, and not in [`Settings`].
@@ -54,9 +57,9 @@ pub(crate) const MODULE: Module<Live> = Module {
         }
     )],
     functions: &[
-        function("current_setting", &[Text], Text, current_setting),
-        function("current_setting", &[Text, Bool], Text, current_setting),
-        function("set_config", &[Text, Text, Bool], Text, set_config).volatile().sees_nulls(),
+        function(CURRENT_SETTING, &[Text], Text, current_setting),
+        function(CURRENT_SETTING, &[Text, Bool], Text, current_setting),
+        function(SET_CONFIG, &[Text, Text, Bool], Text, set_config).volatile().sees_nulls(),
     ],
 };
 
@@ -128,14 +131,14 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
         Statement::Write(write) => &mut write.query.root,
         _ => return Ok(()),
     };
-    let written = names_passed_to("set_config", root);
+    let written = names_passed_to(SET_CONFIG, root);
     let may_be_written =
         |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
-    if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
+    if written.is_empty() || !names_passed_to(CURRENT_SETTING, root).iter().any(may_be_written) {
         return Ok(());
     }
     // A WITH query is computed once, so if it holds every call, the rest of the statement does not matter.
-    let count_calls = |plan: &Logical| ["set_config", "current_setting"].map(|name| names_passed_to(name, plan).len());
+    let count_calls = |plan: &Logical| [SET_CONFIG, CURRENT_SETTING].map(|name| names_passed_to(name, plan).len());
     let all_calls = count_calls(root);
     let mut ordered = None;
     root.visit_mut(&mut |node| {
@@ -155,7 +158,7 @@ fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
     while let Logical::Project { input, exprs } = node {
         while merge_projection(exprs, input) {}
         // Whatever is left beneath is computed first, though it may have been written later.
-        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to("current_setting", input).is_empty() {
+        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to(CURRENT_SETTING, input).is_empty() {
             return Err(unsupported());
         }
         exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
@@ -199,7 +202,7 @@ fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
 
 fn keep_from_folding(expr: &mut Expr) {
     if let Expr::SystemFunctionCall { function, .. } = expr {
-        function.is_volatile |= function.name == "current_setting";
+        function.is_volatile |= function.name == CURRENT_SETTING;
     }
     expr.children_mut().into_iter().for_each(keep_from_folding);
 }

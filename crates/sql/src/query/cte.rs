@@ -217,9 +217,8 @@ fn share(body: &mut Logical, cte: CteId, definition: Logical) {
         Logical::Project { input, .. }
         | Logical::Sort { input, .. }
         | Logical::Limit { input, .. }
-        | Logical::Aggregate { input, .. }
-        | Logical::Insert { input, .. }
-        | Logical::Delete { input, .. } => share(input, cte, definition),
+        | Logical::Aggregate { input, .. } => share(input, cte, definition),
+        writer if writer.writes() => share(writer.inputs_mut().remove(0), cte, definition),
         _ => *body = Logical::With { cte, definition: Box::new(definition), body: Box::new(body.take()) },
     }
 }

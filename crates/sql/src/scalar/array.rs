@@ -122,7 +122,9 @@ impl Binder<'_> {
                 let ty = array.ty().element().unwrap_or(Type::Unknown);
                 elements.into_iter().map(|element| Expr::Literal(element, ty)).collect()
             }
-            (Expr::Call { name, args, .. }, _) if name == "array" => args.clone(),
+            (call @ Expr::Call { args, .. }, _) if call.meaning() == Some(expr::Meaning::ArrayOfArguments) => {
+                args.clone()
+            }
             _ => {
                 return match op.filter(|_| !self.has_deferred(&array)) {
                     Some(op) => Ok(not_if(all, expr::compare_any(if all { opposite(op) } else { op }, value, array)?)),
