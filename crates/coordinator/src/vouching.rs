@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
@@ -212,10 +213,8 @@ impl Leader {
     pub(crate) async fn consult_witnesses(&self) -> Infallible {
         let calls = async {
             let _raised = self.log.applied.clone().wait_for(|applied| has_witnesses(&applied.state)).await.is_ok();
-            let layout = self.layout();
-            let hosts = join_all(layout.host_ids().map(|host| self.keep_asking_witness(host)));
             let standbys = join_all(self.log.peers.others().map(|standby| self.keep_sharing_continuity(standby)));
-            tokio::join!(hosts, standbys)
+            tokio::join!(self.keep_asking_witnesses(), standbys)
         };
         tokio::join!(self.reach_verdict(), calls);
         std::future::pending().await
@@ -234,6 +233,19 @@ impl Leader {
             sleep(REDIAL_INTERVAL).await;
         }
         self.vouching.alarm.send_replace(true);
+    }
+
+    /// Starts afresh whenever the layout changes, since hosts may have been added or retired.
+    async fn keep_asking_witnesses(&self) {
+        let mut applied = self.log.applied.clone();
+        loop {
+            let layout = self.layout();
+            let next_layout = applied.wait_for(|applied| !Arc::ptr_eq(applied.state.layout(), &layout));
+            tokio::select! {
+                _never = join_all(layout.host_ids().map(|host| self.keep_asking_witness(host))) => {}
+                is_running = next_layout.map(|applied| applied.is_ok()) => if !is_running { return },
+            }
+        }
     }
 
     async fn keep_asking_witness(&self, host: HostId) -> Infallible {
@@ -272,7 +284,12 @@ impl Leader {
             if matches!(answer, Ok(true)) && !vouching.is_vouched_for() && vouching.makes_two(standby, has_continuity) {
                 vouching.witnesses.send_modify(Witnesses::vouch);
             }
-            sleep(if is_log_current.is_some() && answer.is_ok() { HEARTBEAT } else { REDIAL_INTERVAL }).await;
+            if is_log_current.is_some() {
+                sleep(if answer.is_ok() { HEARTBEAT } else { REDIAL_INTERVAL }).await;
+            } else {
+                // The standbys are told at once. Until then a failover needs most hosts, which of two is both.
+                let _due = timeout(REDIAL_INTERVAL, vouching.vouched_for()).await;
+            }
         }
     }
 }

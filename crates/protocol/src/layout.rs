@@ -98,6 +98,15 @@ impl ClusterLayout {
         self.host_ids().count() as u16
     }
 
+    /// The hosts that are home to a copy or have a coordinator. Any other may be down at no cost to the cluster.
+    pub fn hosts_in_use(&self) -> Vec<HostId> {
+        let mut is_used = vec![false; self.hosts.len()];
+        for host in self.homes.iter().flatten().map(|home| &home.host).chain(&self.coordinators) {
+            is_used[usize::from(host.0)] = true;
+        }
+        self.host_ids().filter(|host| is_used[usize::from(host.0)]).collect()
+    }
+
     pub fn host(&self, host: HostId) -> &Host {
         &self.hosts[usize::from(host.0)]
     }

@@ -5,6 +5,9 @@
 //! when half of the hosts hold a watermark that an older log would not know, and a leader whose log may have gone back
 //! in time answers nothing until more than half have shown it theirs. Those two sets share a host.
 //!
+//! Only the [hosts in use](crate::ClusterLayout::hosts_in_use) are counted. A host may be added before it has been
+//! started, or be emptied and stopped before it is retired, and neither may hold up a commit or a start.
+//!
 //! Only a term's first commit and the commits that touch no segment wait for the hosts. Any other is on two copies, and
 //! reaches the hosts in the background.
 //!
@@ -80,10 +83,9 @@ impl Witnesses {
     /// Vouches for the log if enough hosts have answered. `now` is the time since the election, and `lost` is a host
     /// that an operator has declared lost.
     pub fn review(&mut self, now: Duration, state: &ClusterState, lost: Option<HostId>) {
-        let layout = state.layout();
-        let has_answered = |host: &HostId| self.held.contains_key(host);
-        let all_have_answered = layout.host_ids().filter(|host| Some(*host) != lost).all(|host| has_answered(&host));
-        let most_have_answered = 2 * layout.host_ids().filter(has_answered).count() > usize::from(layout.host_count());
+        let silent = self.silent_hosts(state);
+        let all_have_answered = silent.iter().all(|host| Some(*host) == lost);
+        let most_have_answered = 2 * silent.len() < state.layout().hosts_in_use().len();
         if all_have_answered || (most_have_answered && now >= WITNESS_PATIENCE) {
             self.vouch();
         }
@@ -106,7 +108,7 @@ impl Witnesses {
     }
 
     pub fn silent_hosts(&self, state: &ClusterState) -> Vec<HostId> {
-        state.layout().host_ids().filter(|host| !self.held.contains_key(host)).collect()
+        state.layout().hosts_in_use().into_iter().filter(|host| !self.held.contains_key(host)).collect()
     }
 
     /// What to send with the next question to a host.
@@ -127,8 +129,39 @@ impl Witnesses {
 
     /// Whether half of the hosts hold this commit or a later one.
     pub fn enough_have_recorded(&self, state: &ClusterState, commit: CommitNumber) -> bool {
-        let layout = state.layout();
-        let recorded = layout.host_ids().filter(|host| self.has_recorded(*host, commit)).count();
-        2 * recorded >= usize::from(layout.host_count())
+        let hosts = state.layout().hosts_in_use();
+        let recorded = hosts.iter().filter(|host| self.has_recorded(**host, commit)).count();
+        2 * recorded >= hosts.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{Epoch, Term, TxnId};
+
+    use super::*;
+    use crate::{ClusterLayout, Command, CommitRecord, Host, LayoutChange};
+
+    #[test]
+    fn hosts_that_were_added_and_hold_nothing_are_not_waited_for() {
+        let term = Term(1);
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
+        state.apply(term, &Command::BeginTerm { term, nonce: 7 }).unwrap();
+        for number in 0..4 {
+            let host = Host { name: format!("spare{number}"), ..state.layout().host(HostId(0)).clone() };
+            state.apply(term, &Command::ChangeLayout(LayoutChange::AddHost { host, mirrors: Vec::new() })).unwrap();
+        }
+        let mut witnesses = Witnesses::new(&state);
+        let txn = TxnId::new(term, 7, 0);
+        let (segments, storages, catalog) = Default::default();
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog };
+        let applied = state.apply(term, &Command::Commit(record)).unwrap();
+
+        witnesses.heard(&state, HostId(0), Some(Watermark { applied, txn }));
+        witnesses.review(WITNESS_PATIENCE, &state, None);
+        assert!(!witnesses.is_vouched_for() && !witnesses.enough_have_recorded(&state, applied));
+        witnesses.heard(&state, HostId(1), Some(Watermark { applied, txn }));
+        witnesses.review(WITNESS_PATIENCE, &state, None);
+        assert!(witnesses.is_vouched_for() && witnesses.enough_have_recorded(&state, applied));
     }
 }
