@@ -228,17 +228,22 @@ async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
     let copies = cluster.status().await.copies_of(0).0;
     cluster.down().await;
     let logs = contents((0..3).map(|id| raft_file(&cluster, id)));
-    logs.keys().for_each(|log| fs::remove_dir_all(log.parent().unwrap()).unwrap());
-    forget_witness_files(&cluster);
+    let remove_logs = || logs.keys().for_each(|log| fs::remove_dir_all(log.parent().unwrap()).unwrap());
     // An empty copy would be whole in the new cluster, and the full one would become its mirror.
     fs::remove_dir_all(&copies[0].dir).unwrap();
     let stored = || contents(data_files(&copies[1]).into_iter().chain([copies[1].dir.join("log")]));
     let before = stored();
 
-    let complaint = cluster.try_up(&[]).await.unwrap_err();
-    assert!(complaint.contains(LOST_COMMITS), "{complaint}");
-    cluster.down().await;
-    assert!(stored() == before, "the last copy was changed");
+    for has_witness_files in [true, false] {
+        remove_logs();
+        if !has_witness_files {
+            forget_witness_files(&cluster);
+        }
+        let complaint = cluster.try_up(&[]).await.unwrap_err();
+        assert!(complaint.contains(LOST_COMMITS), "{complaint}");
+        cluster.down().await;
+        assert!(stored() == before, "the last copy was changed");
+    }
 
     put_back(&logs);
     cluster.up().await;
@@ -268,13 +273,19 @@ fn restore_from_old(cluster: &Cluster, dir: &Path) {
     cluster.restore(dir, "part");
 }
 
-/// Starts the cluster on the old log, which must refuse and leave `witnesses` as they are. Puts the right log back.
-async fn assert_old_log_is_refused(cluster: &Cluster, witnesses: &[PathBuf]) {
+/// Starts the cluster on the old log, which must refuse and leave the copies in `ahead` as they are. Puts the right log back.
+/// It does so twice: with the hosts' witness files, and then with only the copies to expose the log.
+async fn assert_old_log_is_refused(cluster: &Cluster, ahead: &[PathBuf]) {
+    assert_old_log_is_refused_once(cluster, ahead).await;
+    forget_witness_files(cluster);
+    assert_old_log_is_refused_once(cluster, ahead).await;
+}
+
+async fn assert_old_log_is_refused_once(cluster: &Cluster, ahead: &[PathBuf]) {
     let logs = contents((0..3).map(|id| raft_file(cluster, id)));
     logs.keys().for_each(|log| restore_from_old(cluster, log.parent().unwrap()));
-    forget_witness_files(cluster);
     let files = |dir: &PathBuf| fs::read_dir(dir.join("files")).unwrap().map(|file| file.unwrap().path());
-    let stored = || contents(witnesses.iter().flat_map(|dir| files(dir).chain([dir.join("log")])));
+    let stored = || contents(ahead.iter().flat_map(|dir| files(dir).chain([dir.join("log")])));
     let before = stored();
 
     start_hosts(cluster).await;
