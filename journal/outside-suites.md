@@ -134,6 +134,23 @@ The runner still fails, on 151 statements, which [compatibility.md](../docs/comp
   or all of their uses. That broke working queries and corrected no answer, so they are accepted again, and the 30 became 51.
 - **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They have since become types of their own.
 
+### Failing where PostgreSQL fails
+
+Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong rows, but a statement that works only here cannot be checked against the reference.
+
+- **Collations.** Deriving them as PostgreSQL does needs a collation on every column, which is a new catalog format, to tell apart names that all compare bytes.
+  Refusing POSIX outright had broken working queries. So a statement may name only one, and a definition only C or `default`. The price is that the suites' tables
+  with a POSIX column are no longer made, and their queries no longer compared.
+- **COPY FREEZE** was not refused, because `pgbench -i` sends it. The transaction's catalog changes since its last savepoint already say whether the table is new.
+- **`1/0` where no row reaches it.** Failing wherever constant folding fails would blame queries that PostgreSQL answers, since it prunes before it folds, and would make
+  errors depend on which rules are on. A separate pass looks only where PostgreSQL surely computes, and only for division by zero.
+- **A FULL JOIN without an equality** is refused, as PostgreSQL refuses it, though the executor can run it. This loses a feature. It also refuses the rare one that
+  PostgreSQL answers because a WHERE makes it a left join.
+- **Named windows** are now stored as they were written. No rename can touch a window's name, so writing them in place had protected nothing.
+- **A subquery without an alias** stays accepted. The runner adds an alias wherever PostgreSQL 15's error points, compares as usual, and counts these apart.
+- **DISTRIBUTED BY** is hidden from PostgreSQL, so our errors about it looked wrong. The runner now has PostgreSQL check the list for repeated and missing columns.
+  `DISTRIBUTED BY (random)` looked like our bug, but was the runner's: in replacing `random()` by a constant it had renamed the column.
+
 ### Mending the class
 
 Most of the wrong rows came from reading dates. Our readers had been written from PostgreSQL's manual, and collected a date's numbers in order to assign them last. PostgreSQL decides

@@ -105,7 +105,7 @@ def work(args, index, files, results):
 
 
 def record(place, sql, outcome):
-    return {"place": place, "verdict": outcome.verdict, "sql": sql, "detail": outcome.detail}
+    return {"place": place, "verdict": outcome.heading(), "sql": sql, "detail": outcome.detail}
 
 
 def is_difference(verdict):

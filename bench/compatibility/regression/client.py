@@ -19,6 +19,8 @@ class Answer:
     rows: list = field(default_factory=list)
     error: str = ""
     message: str = ""
+    position: int = 0
+    """The character that the error points at, counted from 1."""
 
     def __str__(self):
         return f"{self.error} {self.message}" if self.error else f"{self.tag} {self.columns}"
@@ -88,7 +90,8 @@ class Client:
             elif result.status == pq.ExecStatus.FATAL_ERROR:
                 state = result.error_field(pq.DiagnosticField.SQLSTATE) or LOST.encode()
                 message = result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY) or b""
-                answer = Answer(error=state.decode(), message=message.decode(errors="replace"))
+                position = int(result.error_field(pq.DiagnosticField.STATEMENT_POSITION) or 0)
+                answer = Answer(error=state.decode(), message=message.decode(errors="replace"), position=position)
             else:
                 answer.tag = (result.command_status or b"").decode()
                 if columns := range(result.nfields):

@@ -10,7 +10,7 @@ Columns that never change must still agree.
 
 import re
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 
 from . import catalogs, portable
@@ -64,6 +64,11 @@ VARIATIONS = [
 class Outcome:
     verdict: str
     detail: str = ""
+    has_added_aliases: bool = False
+
+    def heading(self):
+        """What the statement is counted under."""
+        return self.verdict + ", once PostgreSQL's subqueries were given aliases" * self.has_added_aliases
 
 
 class Pair:
@@ -138,6 +143,33 @@ class Pair:
         if refusal := self.refusal(ours):
             return refusal
         theirs = answer_of(self.theirs, sql, data)
+        aliased = sql
+        # Ledgerline follows PostgreSQL 16 here. Version 15 points at each subquery that lacks an alias.
+        while theirs.error == "42601" and theirs.message.endswith(" in FROM must have an alias"):
+            self.theirs.require("ROLLBACK TO unchanged")
+            aliased = portable.with_alias(aliased, theirs.position - 1)
+            theirs = answer_of(self.theirs, aliased, data)
+        if not theirs.error:
+            theirs = self.error_in_distribution(our_sql) or theirs
+        return replace(self.compare_answers(aliased, data, ours, theirs), has_added_aliases=aliased != sql)
+
+    def error_in_distribution(self, our_sql):
+        """PostgreSQL has made the table without its DISTRIBUTED BY, and now judges that clause's list of columns.
+
+        As in Cloudberry, a name that is repeated is reported before one that the table lacks.
+        """
+        columns = portable.distribution_columns(our_sql)
+        if not columns:
+            return None
+        table = portable.written_table(our_sql)
+        self.theirs.require("SAVEPOINT distribution")
+        answer = self.theirs.ask(f"CREATE TABLE pg_temp.distribution_columns ({', '.join(f'{name} int' for name in columns)})")
+        if not answer.error:
+            answer = self.theirs.ask(f"SELECT {', '.join(f'new.{name}' for name in columns)} FROM {table} AS new LIMIT 0")
+        self.theirs.require("ROLLBACK TO distribution; RELEASE distribution")
+        return answer if answer.error else None
+
+    def compare_answers(self, sql, data, ours, theirs):
         outcome = self.judge(sql, ours, theirs)
         if outcome.verdict != OTHER_ROWS:
             return outcome

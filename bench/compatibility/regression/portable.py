@@ -31,6 +31,7 @@ NOT_RUN = [
 DISTRIBUTION = re.compile(r"\bdistributed\s+(?:by\s*\(~*\)|randomly|replicated)")
 # These are matched against the statement's outline, so only at its top level.
 STORAGE = re.compile(r"\bwith\s*\(~*\)|\bwithout\s+oids|\busing\s+\w+|\btablespace\s+\w+|\bpartition\s+by\b.*?(?=\bdistributed\b|$)")
+BARE_RANDOM = re.compile(r"(?:\bselect|,)\s*random\s*\(~*\)(?=\s*(?:,|$))")
 DEFERRAL = r"(?:\s+(?:not\s+)?deferrable|\s+initially\s+\w+)*"
 ACTIONS = r"(?:\s+match\s+\w+|\s+on\s+(?:delete|update)\s+(?:set\s+|no\s+)?\w+)*"
 KEY = rf"(?:constraint\s+\w+\s+)?(?:primary\s+key|unique|foreign\s+key\s*{LIST}\s*references\s+{NAME}|references\s+{NAME})"
@@ -63,7 +64,7 @@ def defined_name(sql):
 def rewrite(sql):
     """Returns the statement for Ledgerline and for PostgreSQL. They differ only in the DISTRIBUTED clause."""
     if written_table(sql):
-        sql = re.sub(r"(?i)\brandom\s*\(\s*\)", "(0.5::float8)", sql)
+        sql = without_random(sql)
     if re.match(r"(?i)alter\s+table\b", sql):
         sql = re.sub(rf"(?i)\sencoding\s*{LIST}", " ", sql)
     if not re.match(rf"{CREATE}table\b", sql, FLAGS):
@@ -74,6 +75,27 @@ def rewrite(sql):
     head = re.sub(r"(?i)(?<=\w\s)(\s*)(big|small)?serial\b", r"\1\2int", head)
     sql = head + sql[split:]
     return sql, remove(DISTRIBUTION, sql)
+
+
+def without_random(sql):
+    """Both servers must store the same rows. A column that was named after `random()` keeps that name."""
+    outputs = re.search(r"\bselect\b.*?(?=\b(?:from|distributed)\b|$)", outline(sql))
+    if outputs:
+        for found in reversed(list(BARE_RANDOM.finditer(outputs.string, *outputs.span()))):
+            sql = f"{sql[: found.end()]} AS random{sql[found.end() :]}"
+    return re.sub(r"(?i)\brandom\s*\(\s*\)", "(0.5::float8)", sql)
+
+
+def distribution_columns(sql):
+    """The names in the DISTRIBUTED BY of a CREATE TABLE, as they were written, without operator classes."""
+    clause = re.match(rf"{CREATE}table\b.*\bdistributed\s+by\s*\((~*)\)", outline(sql))
+    return re.findall(r'(?:^|,)\s*("(?:[^"]|"")+"|[\w$]+)', sql[slice(*clause.span(1))]) if clause else []
+
+
+def with_alias(sql, start):
+    """Gives an alias to the subquery whose parenthesis opens at this position."""
+    end = start + re.match(r"\(~*\)", outline(sql[start:])).end()
+    return f"{sql[:end]} AS unnamed_subquery_{start} {sql[end:]}"
 
 
 def remove(pattern, sql):

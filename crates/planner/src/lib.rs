@@ -2,7 +2,8 @@
 //!
 //! A plan goes through these steps, in the order in which to read them:
 //!
-//! 1. [`decorrelate`] removes the dependence of subqueries on the rows around them.
+//! 1. [`constant_errors`] fails on the likes of `1/0`, and [`decorrelate`] removes the dependence of subqueries on
+//!    the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -16,6 +17,7 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod constant_errors;
 mod cost;
 mod dataflow;
 mod decorrelate;
@@ -73,6 +75,7 @@ pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
+    constant_errors::check(&root, &outputs)?;
     let root = decorrelate::decorrelate(root, &wanted, &mut columns, environment.context, environment.options)?;
     let root = rewrite::rewrite(root, &wanted, &mut columns, environment.context);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use dispatch::{ReadView, Statistics, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
-use model::catalog::CatalogChange;
+use model::catalog::{CatalogChange, Relation, Table};
 use model::{ObjectId, Result, SegmentId, SqlError, SqlState, StatementNumber};
 use sql::{Isolation, Parsed, TransactionMode};
 
@@ -157,6 +157,25 @@ impl Transaction {
         work.catalog.extend(changes);
         work.memory.extend(memory);
         Ok(())
+    }
+
+    /// As in PostgreSQL, COPY FREEZE needs a table that was created or truncated since the last savepoint.
+    pub(crate) fn check_may_freeze(&self, table: &Table) -> Result<()> {
+        let has_same_storage =
+            |relation: &Relation| matches!(relation, Relation::Table(other) if other.storages().eq(table.storages()));
+        let made_its_storage = |change: &CatalogChange| match change {
+            CatalogChange::Create(new, _) => has_same_storage(new),
+            CatalogChange::Replace { old, new } => has_same_storage(new) && !has_same_storage(old),
+            _ => false,
+        };
+        let earlier_changes = self.savepoints.last().map_or(0, |savepoint| savepoint.work.catalog.len());
+        if self.work.catalog[earlier_changes..].iter().any(made_its_storage) {
+            return Ok(());
+        }
+        Err(SqlError::new(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction",
+        ))
     }
 
     pub(crate) fn record_write(

@@ -39,6 +39,8 @@ pub struct Bound {
     pub notices: Vec<SqlError>,
     /// A table that it creates ON COMMIT DROP.
     pub dropped_at_commit: Option<ObjectId>,
+    /// The table that it loads with COPY FREEZE, which must be new.
+    pub frozen: Option<Arc<Table>>,
 }
 
 pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
@@ -78,6 +80,9 @@ pub(crate) struct Binder<'a> {
     /// only happen to have so many. CREATE TABLE AS gives its columns the former.
     pub declared_places: HashMap<Expr, u8>,
     pub dropped_at_commit: Option<ObjectId>,
+    pub frozen: Option<Arc<Table>>,
+    /// The one collation that the statement's COLLATE clauses name.
+    pub collation: Option<String>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
@@ -107,6 +112,8 @@ impl<'a> Binder<'a> {
             recorder: None,
             declared_places: HashMap::new(),
             dropped_at_commit: None,
+            frozen: None,
+            collation: None,
             denial: None,
             parameters,
             inferred_types: Vec::new(),
@@ -150,6 +157,7 @@ impl<'a> Binder<'a> {
             locks: self.locks,
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
+            frozen: self.frozen,
         })
     }
 

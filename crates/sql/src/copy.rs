@@ -45,6 +45,9 @@ impl Binder<'_> {
             CopyOrigin::Files { is_parquet: true, .. } => CopyOptions::new(CopyFormat::Text),
             _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
         };
+        if let Some((name, value)) = copy.options.iter().find(|(name, _)| name == "freeze") {
+            self.frozen = value.boolean(name)?.then(|| table.clone());
+        }
         let options = CopyOptions { may_mix_line_ends: copy.rejects.is_some(), ..options };
         let rejects = match &copy.rejects {
             Some(_) if options.format == CopyFormat::Binary => {
@@ -118,7 +121,7 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
                 return Err(not_available(format!("COPY {spoken} only available using COPY FROM")));
             }
             "format" => {}
-            // Only a hint about storage.
+            // It changes nothing in how rows are read or stored.
             "freeze" => drop(value.boolean(name)?),
             "header" if matches!(value, OptionValue::One(value) if value == "match") => {
                 return Err(SqlError::unsupported("HEADER MATCH"));

@@ -21,8 +21,8 @@ pub(crate) struct Recorder {
     /// Each FROM item, before its alias is applied.
     pub sources: HashMap<*const ast::FromItem, Source>,
     pub usings: HashMap<*const ast::JoinConstraint, Using>,
-    /// Each OVER clause, with what it takes from named windows filled in.
-    pub windows: HashMap<*const ast::Over, ast::Window>,
+    /// The names that the OVER clauses of each SELECT use.
+    pub used_windows: HashMap<*const ast::Select, Vec<String>>,
     pub constants: HashMap<*const ast::Expr, (Value, Type)>,
     /// The literals that the expression around them may yet give a type.
     pub untyped: Vec<Untyped>,

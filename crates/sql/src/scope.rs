@@ -100,6 +100,8 @@ pub(crate) struct Level {
     /// The calls of `GROUPING()`.
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
+    /// The names that OVER clauses have used.
+    pub used_windows: Vec<String>,
     pub windows: Vec<Window>,
     /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
     pub window_error: Option<SqlError>,

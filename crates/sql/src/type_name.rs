@@ -95,6 +95,15 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     }
 }
 
+/// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.
+pub(crate) fn check_stored_collation(name: &str) -> Result<()> {
+    match name {
+        "C" | "default" => Ok(()),
+        _ => Err(SqlError::unsupported(format!("collation \"{name}\" in the definition of a table or view"))
+            .hint("Use COLLATE \"C\", which sorts the same way.")),
+    }
+}
+
 pub(crate) fn check_collatable(ty: Type) -> Result<()> {
     match ty.element().unwrap_or(ty) {
         Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(()),

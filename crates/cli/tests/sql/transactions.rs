@@ -159,3 +159,26 @@ async fn another_session_can_look_up_what_became_of_a_transaction() {
         assert_eq!(other.value(&format!("SELECT pg_xact_status('{id}'::xid8)")).await, outcome);
     }
 }
+
+#[tokio::test]
+async fn copy_freeze_needs_a_table_that_is_new_since_the_last_savepoint() {
+    let (_cluster, session, _) = two_sessions().await;
+    for (before, expected) in [
+        ("SELECT", Some("55000")),
+        ("TRUNCATE a", Some("55000")),
+        ("ALTER TABLE b ADD c int", Some("55000")),
+        ("TRUNCATE b; SAVEPOINT s", Some("55000")),
+        ("SAVEPOINT s; TRUNCATE b; ROLLBACK TO s", Some("55000")),
+        ("TRUNCATE b", None),
+        ("SAVEPOINT s; TRUNCATE b; RELEASE s", None),
+        ("DROP TABLE b; CREATE TABLE b (id int); ALTER TABLE b ADD n int", None),
+    ] {
+        session.run(&format!("BEGIN; {before}")).await;
+        let load = async {
+            let sink = session.copy_in::<_, bytes::Bytes>("COPY b FROM STDIN (FREEZE)").await?;
+            std::pin::pin!(sink).finish().await
+        };
+        assert_eq!(load.await.as_ref().err().and_then(sqlstate), expected, "{before}");
+        session.run("ROLLBACK").await;
+    }
+}

@@ -195,11 +195,8 @@ fn float_bucket(r: Row) -> Result<Cell> {
         _ if value < from => ok(0),
         _ if value >= to => ok(count + 1),
         position if position.is_finite() => ok(position as i64 + 1),
-        // A difference or the product overflowed. Differences of halves cannot.
-        _ => {
-            let fraction = (value / 2.0 - from / 2.0) / (to / 2.0 - from / 2.0);
-            ok(count.min((count as f64 * fraction) as i64 + 1))
-        }
+        // A difference or the product overflowed, where PostgreSQL 15 answers nonsense and later releases do not.
+        _ => fail!(FEATURE_NOT_SUPPORTED, "width_bucket of floats this large is not supported"),
     }
 }
 

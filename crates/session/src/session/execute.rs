@@ -146,6 +146,9 @@ impl Session {
                     continue;
                 }
             }
+            if let Some(table) = &bound.frozen {
+                self.open_transaction().check_may_freeze(table)?;
+            }
             self.notices.extend(bound.notices);
             self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);

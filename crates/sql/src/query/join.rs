@@ -37,6 +37,9 @@ impl Binder<'_> {
             JoinConstraint::Cross => Vec::new(),
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
+                if matches!(preserved, Preserved::Both) && !self.is_in_stored_text() {
+                    self.check_full_join(&left.plan, &right.plan, &condition)?;
+                }
                 return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
             }
             JoinConstraint::Using { columns, .. } => columns.clone(),
@@ -61,6 +64,29 @@ impl Binder<'_> {
             sources.push(Source::anonymous([merged, rest].concat()));
         }
         Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?.extend(computed), sources })
+    }
+
+    /// As in PostgreSQL, the condition of a full join must be constant or equate its two sides.
+    fn check_full_join(&self, left: &Logical, right: &Logical, condition: &Expr) -> Result<()> {
+        let sides = [left.outputs(), right.outputs()];
+        let sides_read_by = |expr: &Expr| {
+            let needed = self.columns_needed_by(expr);
+            sides.each_ref().map(|side| side.iter().any(|column| needed.contains(&column.id)))
+        };
+        let is_key = |conjunct: &Expr| match conjunct {
+            Expr::Compare(CompareOp::Eq, first, second) => matches!(
+                (sides_read_by(first), sides_read_by(second)),
+                ([true, false], [false, true]) | ([false, true], [true, false])
+            ),
+            _ => false,
+        };
+        let simplified = || expr::simplify(condition.clone(), &expr::Context::default());
+        let is_joinable =
+            |condition: Expr| sides_read_by(&condition) == [false; 2] || condition.into_conjuncts().iter().any(is_key);
+        if is_joinable(condition.clone()) || is_joinable(simplified()) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported("FULL JOIN without an equality between its sides"))
     }
 
     fn using(&mut self, names: &[String], left: &[Source], right: &[Source], preserved: Preserved) -> Result<Using> {

@@ -33,6 +33,7 @@ impl Binder<'_> {
             if let Some(error) = binder.level().window_error.take() {
                 return Err(error);
             }
+            binder.record_used_windows(select);
 
             let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
                 std::mem::take(binder.level());

@@ -18,7 +18,7 @@ use model::{Result, SqlError, SqlState, Type};
 use crate::binder::Binder;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
-use crate::type_name::check_collatable;
+use crate::type_name::{check_collatable, check_stored_collation};
 
 pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
@@ -145,9 +145,7 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
-            Node::Collate(operand, _) => {
-                self.scalar(operand).and_then(|value| check_collatable(value.ty()).map(|()| value))
-            }
+            Node::Collate(operand, collation) => self.collate(operand, collation),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
             Node::And(operands) => self.booleans("AND", operands).map(Expr::And),
@@ -179,6 +177,30 @@ impl Binder<'_> {
             Node::Grouping(args) => self.grouping_call(args),
             Node::NamedArgument(..) => Err(SqlError::unsupported("a named argument")),
         }
+    }
+
+    /// Every collation that is accepted compares bytes, so values do not carry theirs. PostgreSQL fails where two of
+    /// them meet, so a statement may name only one.
+    fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
+        let value = self.scalar(operand)?;
+        check_collatable(value.ty())?;
+        if self.is_in_stored_text() {
+            return Ok(value);
+        }
+        if self.recorder.is_some() {
+            check_stored_collation(collation)?;
+        }
+        match self.collation.get_or_insert_with(|| collation.to_owned()) {
+            first if first == collation => Ok(value),
+            first => Err(SqlError::unsupported(format!("using both collations \"{first}\" and \"{collation}\""))),
+        }
+    }
+
+    /// Whether a view, default or check is being read back. Whatever an earlier release stored must still be accepted.
+    pub fn is_in_stored_text(&self) -> bool {
+        let is_of_table =
+            self.levels.last().is_some_and(|level| matches!(level.clause, Clause::Check | Clause::Default));
+        !self.views.is_empty() || (is_of_table && self.recorder.is_none())
     }
 
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {

@@ -198,7 +198,9 @@ impl Binder<'_> {
             ast::Over::Named(name) => self.named_window(name)?,
             ast::Over::Defined(window) => self.inherit(window)?,
         };
-        self.record_window(over, &window);
+        if let ast::Over::Named(name) | ast::Over::Defined(ast::Window { base: Some(name), .. }) = over {
+            self.level().used_windows.push(name.clone());
+        }
         let defined = self.in_clause(Clause::WindowDefinition, |binder| {
             let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;

@@ -347,15 +347,25 @@ impl Writer {
         if let Some(filter) = filter {
             self.between(" FILTER (WHERE ", ")", |w| w.expr(filter))?;
         }
-        let Some(over) = over else { return Ok(()) };
-        let window = recorded(&self.recorded.windows, from_ref(over))?.clone();
-        self.between(" OVER (", ")", |w| w.window(&window))
+        match over {
+            None => {}
+            Some(ast::Over::Named(name)) => {
+                self.sql(" OVER ");
+                self.term(Term::Name(name.clone()));
+            }
+            Some(ast::Over::Defined(window)) => self.between(" OVER (", ")", |w| w.window(window))?,
+        }
+        Ok(())
     }
 
-    fn window(&mut self, ast::Window { base: _, partition_by, order_by, frame }: &ast::Window) -> Result<()> {
+    pub(super) fn window(&mut self, ast::Window { base, partition_by, order_by, frame }: &ast::Window) -> Result<()> {
+        if let Some(base) = base {
+            self.term(Term::Name(base.clone()));
+        }
         self.sql_if(!partition_by.is_empty(), "PARTITION BY ");
         self.exprs(partition_by)?;
-        self.sql_if(!order_by.is_empty(), if partition_by.is_empty() { "ORDER BY " } else { " ORDER BY " });
+        let starts_with_order = base.is_none() && partition_by.is_empty();
+        self.sql_if(!order_by.is_empty(), if starts_with_order { "ORDER BY " } else { " ORDER BY " });
         self.order_keys(order_by)?;
         let Some(ast::Frame { units, start, end, exclusion }) = frame.as_deref() else { return Ok(()) };
         self.sql(match units {

@@ -3,6 +3,7 @@
 //! Every FROM item gets an alias that no other has, and every column is qualified by one. That leaves no need for the
 //! aliases of joins. `*`, USING and NATURAL are expanded, and an item of ORDER BY that means an output is its number.
 
+use std::collections::HashSet;
 use std::ptr::from_ref;
 
 use model::Result;
@@ -114,7 +115,6 @@ impl Writer {
     }
 
     fn select(&mut self, select: &ast::Select, names: &[String]) -> Result<()> {
-        // Each OVER clause is written out whole, so the named windows are not needed.
         let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _ } = select;
         let items = self.aside(|w| w.list(from, ",\n    ", Self::table_reference))?;
         self.sql("SELECT ");
@@ -129,7 +129,25 @@ impl Writer {
         self.clause("\n  WHERE ", condition.as_ref())?;
         self.sql_if(!group_by.is_empty(), if *distinct_sets { "\n  GROUP BY DISTINCT " } else { "\n  GROUP BY " });
         self.list(group_by, ", ", Self::grouping_item)?;
-        self.clause("\n HAVING ", having.as_ref())
+        self.clause("\n HAVING ", having.as_ref())?;
+        self.window_clause(select)
+    }
+
+    /// A window that no call uses, even through another, was never bound and is left out.
+    fn window_clause(&mut self, select: &ast::Select) -> Result<()> {
+        let notes = self.recorded.clone();
+        let mut used: HashSet<&String> = recorded(&notes.used_windows, from_ref(select))?.iter().collect();
+        for (name, window) in select.windows.iter().rev() {
+            if used.contains(name) {
+                used.extend(&window.base);
+            }
+        }
+        self.sql_if(!used.is_empty(), "\n  WINDOW ");
+        let windows: Vec<_> = select.windows.iter().filter(|(name, _)| used.contains(name)).collect();
+        self.list(&windows, ", ", |w, (name, window)| {
+            w.term(Term::Name(name.clone()));
+            w.between(" AS (", ")", |w| w.window(window))
+        })
     }
 
     fn outputs(&mut self, outputs: &[ast::Output], names: &[String]) -> Result<()> {

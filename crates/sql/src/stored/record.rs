@@ -216,8 +216,9 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.usings.insert(join, using())));
     }
 
-    pub fn record_window(&mut self, written: &ast::Over, complete: &ast::Window) {
-        self.record(|recorder| drop(recorder.windows.insert(written, complete.clone())));
+    pub fn record_used_windows(&mut self, select: &ast::Select) {
+        let names = std::mem::take(&mut self.level().used_windows);
+        self.record(|recorder| drop(recorder.used_windows.insert(select, names)));
     }
 
     /// Notes the literals in an expression that binding is about to replace by its value.

@@ -14,7 +14,7 @@ use crate::binder::Binder;
 use crate::recorder::Recorder;
 use crate::syntax::{ast, too_complex};
 
-/// Named windows and merged columns are written out at each use. This bounds what a definition may grow to.
+/// Merged columns are written out at each use. This bounds what a definition may grow to.
 const MAX_TERMS: usize = 2_000_000;
 
 pub(super) struct Writer {

@@ -13,7 +13,7 @@ use crate::command::{
 };
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
-use crate::type_name::{NamedType, check_collatable, check_collation, resolve};
+use crate::type_name::{NamedType, check_collatable, check_collation, check_stored_collation, resolve};
 
 impl Lowering<'_> {
     pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {
@@ -149,8 +149,10 @@ impl Lowering<'_> {
         let written = type_name(required(&definition.type_name)?)?;
         let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
-            check_collation(&strings(&collate.collname)?)?;
+            let collation = strings(&collate.collname)?;
+            check_collation(&collation)?;
             check_collatable(ty)?;
+            collation.last().map_or(Ok(()), |name| check_stored_collation(name))?;
         }
         let mut column =
             ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };

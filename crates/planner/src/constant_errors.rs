@@ -1,0 +1,126 @@
+//! Fails on constant arithmetic such as `1/0`, which PostgreSQL computes while it plans even if no row would reach it.
+//!
+//! PostgreSQL skips what a constant condition guards, the outputs of a subquery that nothing uses, and a subquery that
+//! a filter empties. So this looks only where it surely computes: the outermost select list and WHERE, and the outputs
+//! of the subqueries that those use. Any other constant fails when a row reaches it.
+//!
+//! Invariant: no statement fails here that PostgreSQL answers. No rule changes which ones do.
+
+use std::collections::{HashMap, HashSet};
+
+use expr::{Column, ColumnId, Context, Expr};
+use model::{Result, SqlState, Type, Value};
+use plan::logical::{JoinKind, Logical};
+
+pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
+    let mut search = Search::default();
+    root.visit(&mut |node| {
+        if let Logical::Scan(scan) = node {
+            search.table_columns.extend(scan.columns.iter().map(|(column, _)| column.id));
+        }
+    });
+    search.collect(root);
+    outputs.iter().for_each(|column| search.use_column(column.id));
+    while let Some(expr) = search.pending.pop() {
+        search.visit(expr)?;
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Search<'a> {
+    /// The expressions that make the columns which have not been found in use yet.
+    definitions: HashMap<ColumnId, &'a Expr>,
+    table_columns: HashSet<ColumnId>,
+    /// What PostgreSQL is sure to compute, and has yet to be visited.
+    pending: Vec<&'a Expr>,
+    /// Has every rule enabled, and keeps those that fire out of the statement's record.
+    context: Context,
+}
+
+impl<'a> Search<'a> {
+    fn collect(&mut self, node: &'a Logical) {
+        match node {
+            Logical::Project { input, exprs } => {
+                let computed = exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column));
+                self.definitions.extend(computed.map(|(column, expr)| (column.id, expr)));
+                self.collect(input);
+            }
+            Logical::Sort { input, .. } | Logical::Limit { input, .. } => self.collect(input),
+            Logical::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark { .. }), left, right, .. } => {
+                if let JoinKind::Mark { mark, test } = kind {
+                    self.definitions.insert(mark.id, test);
+                }
+                self.collect(left);
+                // The subquery may be in a branch that is skipped, so its WHERE is left alone.
+                let certain = self.pending.len();
+                self.collect(right);
+                self.pending.truncate(certain);
+            }
+            // Conditions with subqueries are filters of their own, apart from the constants that may guard them.
+            Logical::Filter { predicate, .. } if self.varies(predicate) => self.pending.push(predicate),
+            _ => {}
+        }
+    }
+
+    fn use_column(&mut self, column: ColumnId) {
+        self.pending.extend(self.definitions.remove(&column));
+    }
+
+    fn visit(&mut self, expr: &'a Expr) -> Result<()> {
+        match expr {
+            Expr::Column(column) => self.use_column(column.id),
+            Expr::And(operands) | Expr::Or(operands) | Expr::Coalesce(operands) => {
+                for operand in operands {
+                    self.visit(operand)?;
+                    if !self.varies(operand) {
+                        break;
+                    }
+                }
+            }
+            Expr::Case { branches, otherwise } => {
+                for (condition, result) in branches {
+                    self.visit(condition)?;
+                    if !self.varies(condition) {
+                        return Ok(());
+                    }
+                    self.visit(result)?;
+                }
+                self.visit(otherwise)?;
+            }
+            Expr::Literal(..) => {}
+            _ if is_constant_arithmetic(expr) => match expr::evaluate_constant(expr, &self.context) {
+                Err(error) if error.state == SqlState::DIVISION_BY_ZERO => return Err(error),
+                // Any other error may come from a limit that PostgreSQL does not have, such as a numeric's digits.
+                _ => {}
+            },
+            _ => expr.children().into_iter().try_for_each(|operand| self.visit(operand))?,
+        }
+        Ok(())
+    }
+
+    /// Whether PostgreSQL surely cannot reduce this to a constant. A subquery's column may turn out to be one.
+    fn varies(&self, expr: &Expr) -> bool {
+        let mut has_null = false;
+        expr.visit(&mut |part| has_null |= matches!(part, Expr::Literal(Value::Null, _)));
+        let columns = expr.columns();
+        !has_null
+            && !columns.is_empty()
+            && columns.iter().all(|column| self.table_columns.contains(column))
+            && !expr::simplify(expr.clone(), &self.context).columns().is_empty()
+    }
+}
+
+/// Such an expression depends on no setting, and takes no time to compute.
+fn is_constant_arithmetic(expr: &Expr) -> bool {
+    let is_number = expr.ty().is_exact_number() || matches!(expr.ty(), Type::Float4 | Type::Float8);
+    is_number
+        && match expr {
+            Expr::Literal(..) => true,
+            Expr::Cast { input, .. } => is_constant_arithmetic(input),
+            Expr::Call { name, args, .. } => {
+                matches!(name.as_str(), "+" | "-" | "*" | "/" | "%") && args.iter().all(is_constant_arithmetic)
+            }
+            _ => false,
+        }
+}
