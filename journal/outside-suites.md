@@ -139,7 +139,8 @@ The runner still fails, on 151 statements, which [compatibility.md](../docs/comp
 Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong rows, but a statement that works only here cannot be checked against the reference.
 
 - **Collations.** Deriving them as PostgreSQL does needs a collation on every column, which is a new catalog format, to tell apart names that all compare bytes.
-  Refusing POSIX outright had broken working queries. So a statement may name only one, and a definition only C or `default`. The price is that the suites' tables
+  Refusing POSIX outright had broken working queries. So a statement may name only one, a table's column only C or `default`, and a replaced view the ones it had.
+  The price is that the suites' tables
   with a POSIX column are no longer made, and their queries no longer compared.
 - **COPY FREEZE** was not refused, because `pgbench -i` sends it. The transaction's catalog changes since its last savepoint already say whether the table is new.
 - **`1/0` where no row reaches it.** Failing wherever constant folding fails would blame queries that PostgreSQL answers, since it prunes before it folds, and would make

@@ -1,6 +1,6 @@
 //! The state of binding one statement, and the limits that keep a hostile one from exhausting the process.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use expr::{Column, ColumnId, Expr};
@@ -83,6 +83,8 @@ pub(crate) struct Binder<'a> {
     pub frozen: Option<Arc<Table>>,
     /// The one collation that the statement's COLLATE clauses name.
     pub collation: Option<String>,
+    /// Those that the views, defaults and checks which it reads name.
+    pub stored_collations: BTreeSet<String>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
@@ -114,6 +116,7 @@ impl<'a> Binder<'a> {
             dropped_at_commit: None,
             frozen: None,
             collation: None,
+            stored_collations: BTreeSet::new(),
             denial: None,
             parameters,
             inferred_types: Vec::new(),

@@ -96,10 +96,10 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
 }
 
 /// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.
-pub(crate) fn check_stored_collation(name: &str) -> Result<()> {
+pub(crate) fn check_column_collation(name: &str) -> Result<()> {
     match name {
         "C" | "default" => Ok(()),
-        _ => Err(SqlError::unsupported(format!("collation \"{name}\" in the definition of a table or view"))
+        _ => Err(SqlError::unsupported(format!("a column of collation \"{name}\""))
             .hint("Use COLLATE \"C\", which sorts the same way.")),
     }
 }

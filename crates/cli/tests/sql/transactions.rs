@@ -1,7 +1,7 @@
 //! What sessions that run at the same time see of each other.
 
 use futures::future::join_all;
-use testbed::{Cluster, Session, eventually, sqlstate};
+use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
@@ -162,7 +162,8 @@ async fn another_session_can_look_up_what_became_of_a_transaction() {
 
 #[tokio::test]
 async fn copy_freeze_needs_a_table_that_is_new_since_the_last_savepoint() {
-    let (_cluster, session, _) = two_sessions().await;
+    let (cluster, _, _) = two_sessions().await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
     for (before, expected) in [
         ("SELECT", Some("55000")),
         ("TRUNCATE a", Some("55000")),
@@ -173,12 +174,17 @@ async fn copy_freeze_needs_a_table_that_is_new_since_the_last_savepoint() {
         ("SAVEPOINT s; TRUNCATE b; RELEASE s", None),
         ("DROP TABLE b; CREATE TABLE b (id int); ALTER TABLE b ADD n int", None),
     ] {
-        session.run(&format!("BEGIN; {before}")).await;
-        let load = async {
-            let sink = session.copy_in::<_, bytes::Bytes>("COPY b FROM STDIN (FREEZE)").await?;
-            std::pin::pin!(sink).finish().await
-        };
-        assert_eq!(load.await.as_ref().err().and_then(sqlstate), expected, "{before}");
-        session.run("ROLLBACK").await;
+        wire.query(&format!("BEGIN; {before}")).await;
+        let mut replies = wire.query("COPY b FROM STDIN (FREEZE)").await;
+        if matches!(replies.last(), Some(Reply::Other('G', _))) {
+            wire.send('c', &[]).await;
+            replies = wire.until_ready().await;
+        }
+        let error = replies.iter().find_map(|reply| match reply {
+            Reply::Error { code, .. } => Some(code.as_str()),
+            _ => None,
+        });
+        assert_eq!(error, expected, "{before}");
+        wire.query("ROLLBACK").await;
     }
 }

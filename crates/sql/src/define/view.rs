@@ -1,6 +1,6 @@
 //! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use model::catalog::{Relation, TableColumn, View};
@@ -55,12 +55,20 @@ impl Binder<'_> {
                 self.check_replacement(&old, &fields)?;
                 check_same_digits(&old, &new)?;
                 // This fails if the view would now read itself.
-                self.for_stored_text().expand_view(&new)?;
+                let collations = self.collations_of(&new)?;
+                // A column may not change its collation, and which column has which is not known.
+                refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
                 refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
         }
         Ok(self.defined("CREATE VIEW"))
+    }
+
+    fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
+        let mut binder = self.for_stored_text();
+        binder.expand_view(view)?;
+        Ok(binder.stored_collations)
     }
 
     fn depends_on_itself(&self, view: &View) -> bool {

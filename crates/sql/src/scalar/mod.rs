@@ -18,7 +18,7 @@ use model::{Result, SqlError, SqlState, Type};
 use crate::binder::Binder;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
-use crate::type_name::{check_collatable, check_stored_collation};
+use crate::type_name::check_collatable;
 
 pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
@@ -185,10 +185,8 @@ impl Binder<'_> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;
         if self.is_in_stored_text() {
+            self.stored_collations.insert(collation.to_owned());
             return Ok(value);
-        }
-        if self.recorder.is_some() {
-            check_stored_collation(collation)?;
         }
         match self.collation.get_or_insert_with(|| collation.to_owned()) {
             first if first == collation => Ok(value),

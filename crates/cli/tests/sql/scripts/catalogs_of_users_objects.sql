@@ -74,5 +74,5 @@ CREATE VIEW counted AS SELECT i, i AS j, -i AS k, a FROM generate_series(1, 2) i
 SELECT pg_get_viewdef('counted'), pg_get_viewdef('counted', true) ~ 'SELECT i.i,';
 CREATE VIEW relabelled AS SELECT s.i FROM (SELECT -i AS i FROM generate_series(1, 2) i) s;
 SELECT * FROM relabelled;
-CREATE VIEW collated AS SELECT label COLLATE "C" AS "C" FROM crate;
+CREATE VIEW collated AS SELECT label COLLATE "POSIX" AS "POSIX" FROM crate;
 SELECT pg_get_viewdef('collated');

@@ -18,9 +18,10 @@ SELECT label COLLATE "POSIX" < 'a' COLLATE "POSIX" FROM parcel;
 SELECT route COLLATE "POSIX" || label COLLATE "C" FROM parcel;
 -- expect: 0A000
 CREATE TABLE mixed (label text COLLATE "POSIX");
--- expect: 0A000
-CREATE VIEW mixed AS SELECT route COLLATE "POSIX" FROM parcel;
 CREATE VIEW sorted AS SELECT id, route COLLATE "C" FROM parcel;
+-- expect: 0A000
+CREATE OR REPLACE VIEW sorted AS SELECT id, route FROM parcel;
+CREATE OR REPLACE VIEW sorted AS SELECT id, route COLLATE "C", label FROM parcel;
 SELECT id FROM sorted WHERE route COLLATE "POSIX" > 'o';
 
 -- A full join needs an equality between its sides, or a constant.

@@ -13,7 +13,7 @@ use crate::command::{
 };
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
-use crate::type_name::{NamedType, check_collatable, check_collation, check_stored_collation, resolve};
+use crate::type_name::{NamedType, check_collatable, check_collation, check_column_collation, resolve};
 
 impl Lowering<'_> {
     pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {
@@ -152,7 +152,7 @@ impl Lowering<'_> {
             let collation = strings(&collate.collname)?;
             check_collation(&collation)?;
             check_collatable(ty)?;
-            collation.last().map_or(Ok(()), |name| check_stored_collation(name))?;
+            collation.last().map_or(Ok(()), |name| check_column_collation(name))?;
         }
         let mut column =
             ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
