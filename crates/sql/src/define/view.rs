@@ -54,11 +54,10 @@ impl Binder<'_> {
                 let new = view(old.id);
                 self.check_replacement(&old, &fields)?;
                 check_same_digits(&old, &new)?;
-                // This fails if the view would now read itself.
+                refuse(self.depends_on_itself(&new), "a view that depends on itself")?;
                 let collations = self.collations_of(&new)?;
                 // A column may not change its collation, and which column has which is not known.
                 refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
-                refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
         }
