@@ -151,6 +151,8 @@ Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong ro
 - **A subquery without an alias** stays accepted. The runner adds an alias wherever PostgreSQL 15's error points, compares as usual, and counts these apart.
 - **DISTRIBUTED BY** is hidden from PostgreSQL, so our errors about it looked wrong. The runner now has PostgreSQL check the list for repeated and missing columns.
   `DISTRIBUTED BY (random)` looked like our bug, but was the runner's: in replacing `random()` by a constant it had renamed the column.
+- **Ties in a ROWS frame** made one query differ in one run of three. PostgreSQL reuses another window's longer sort, so shuffling its table never showed that the answer
+  is open. The runner now breaks such ties at random, as it does for `row_number()`.
 
 ### Mending the class
 

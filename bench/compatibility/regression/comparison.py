@@ -282,7 +282,8 @@ class Pair:
             for plan in forbidden:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
             is_query = re.match(r"(?i)\(|select|with|values|table", sql)
-            varied = portable.with_subqueries_shuffled(portable.with_random_numbering(sql))
+            varied = portable.with_random_ties_in_frames(portable.with_random_numbering(sql))
+            varied = portable.with_subqueries_shuffled(varied)
             if direction and is_query:
                 varied = portable.with_ties_broken(varied, columns, direction)
             variant = answer_of(theirs, varied, data)

@@ -123,6 +123,17 @@ def with_random_numbering(sql):
     return re.sub(rf"(?i)\brow_number\s*\(\)\s*over\s*({LIST}|\w+)", randomized, sql)
 
 
+def with_random_ties_in_frames(sql):
+    """Breaks the ties of each aggregate's ROWS frame at random. PostgreSQL would reuse another window's longer sort."""
+
+    def randomized(call):
+        clauses = call[2][1:-1]
+        frame = re.search(r"\border\s+by\b.*?(?=\brows\b(?!.*\bexclude\b))", outline(clauses))
+        return f"{call[1]}({clauses[: frame.end()]}, random() {clauses[frame.end() :]})" if frame else call[0]
+
+    return re.sub(rf"(?i)(\b(?:count|sum|avg|min|max)\s*{LIST}\s*over\s*)({LIST})", randomized, sql)
+
+
 def with_subqueries_shuffled(sql):
     """Shuffles each subquery or VALUES list in FROM. One with an ORDER BY is left, since queries rely on that order."""
     for found in reversed(list(re.finditer(r"(?i)\b(?:from|join)\s*(?=\(\s*(?:select|values)\b)", sql))):
