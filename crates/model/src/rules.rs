@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use strum::{Display, EnumMessage, EnumString, IntoStaticStr, VariantArray};
 
+use crate::version::{self, FormatVersion};
 use crate::{SqlError, SqlState};
 
 /// A rule's name is its variant's, in snake case. Its comment is its entry in `docs/rules.md`.
@@ -39,8 +40,20 @@ pub enum Rule {
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
     SpeculativeSubqueries,
+    /// Computes a speculative subquery only for the rows that a limit keeps. An exact one always waits for the limit.
+    SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
+    /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
+    LateralFlattening,
+    /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
+    PredicateLifting,
+    /// Compares with only the least and greatest rows of a subquery, for ANY or ALL with an inequality.
+    AnyToExtremes,
+    /// Leaves out the search for NULLs of an IN or ANY whose result is never NULL, or is read as if it were false.
+    TwoValuedIn,
+    /// Copies a small plan that decorrelation reads twice, instead of storing its rows.
+    SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
@@ -165,6 +178,14 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
+    PerfectHashGrouping,
+    /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
+    PartialAggregationBypass,
+    /// Sorts rows by the bits of their keys instead of by comparing them.
+    RadixSort,
+    /// Sorts mostly distinct strings by their first bytes, before it ranks any.
+    StringPrefixSort,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
 
@@ -191,7 +212,7 @@ impl Rule {
     }
 
     /// The word of a [`RuleSet`] that holds this rule, and its bit there.
-    fn position(self) -> (usize, u64) {
+    const fn position(self) -> (usize, u64) {
         (self as usize / 64, 1 << (self as usize % 64))
     }
 }
@@ -203,6 +224,16 @@ const WORDS: usize = Rule::ALL.len().div_ceil(64);
 pub struct RuleSet([u64; WORDS]);
 
 impl RuleSet {
+    pub(crate) const fn of(mut rules: &[Rule]) -> RuleSet {
+        let mut words = [0; WORDS];
+        while let [rule, rest @ ..] = rules {
+            let (word, bit) = rule.position();
+            words[word] |= bit;
+            rules = rest;
+        }
+        RuleSet(words)
+    }
+
     pub fn contains(self, rule: Rule) -> bool {
         let (word, bit) = rule.position();
         self.0[word] & bit != 0
@@ -261,23 +292,45 @@ impl fmt::Debug for RuleSet {
 }
 
 /// Which rules one statement may use, and which have fired in this process. Clones share what has fired.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Rules {
     pub(crate) disabled: RuleSet,
+    /// The cluster version when the statement began, unless that was the first. Newer rules are off. It travels with the
+    /// job, so that all sites agree even while the news of a raise spreads.
+    pub(crate) version: Option<FormatVersion>,
     pub(crate) fired: Arc<[AtomicU64; WORDS]>,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Rules::without(RuleSet::default())
+    }
 }
 
 impl Rules {
     pub fn without(disabled: RuleSet) -> Self {
-        Self { disabled, fired: Arc::default() }
+        let version = Some(version::active()).filter(|version| *version > FormatVersion::FIRST);
+        Self { disabled, version, fired: Arc::default() }
     }
 
+    /// The same switches, with no rule having fired.
+    #[must_use]
+    pub fn unfired(&self) -> Self {
+        Self { fired: Arc::default(), ..*self }
+    }
+
+    /// The cluster version under which the statement was planned.
+    pub fn version(&self) -> FormatVersion {
+        self.version.unwrap_or(FormatVersion::FIRST)
+    }
+
+    /// The rules that are switched off, or are newer than the cluster version.
     pub fn disabled(&self) -> RuleSet {
-        self.disabled
+        Rule::ALL.iter().copied().filter(|rule| !self.is_enabled(*rule)).collect()
     }
 
     pub fn is_enabled(&self, rule: Rule) -> bool {
-        !self.disabled.contains(rule)
+        !self.disabled.contains(rule) && rule.since() <= self.version()
     }
 
     /// Returns whether the rule is enabled, and if so notes that it fired. It must be the last of a rule's conditions.
