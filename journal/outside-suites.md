@@ -145,8 +145,8 @@ Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong ro
 - **COPY FREEZE** was not refused, because `pgbench -i` sends it. The transaction's catalog changes since its last savepoint already say whether the table is new.
 - **`1/0` where no row reaches it.** Failing wherever constant folding fails would blame queries that PostgreSQL answers, since it prunes before it folds, and would make
   errors depend on which rules are on. A separate pass looks only where PostgreSQL surely computes, and only for division by zero.
-- **A FULL JOIN without an equality** is refused, as PostgreSQL refuses it, though the executor can run it. This loses a feature. At first every such join was refused,
-  and the fuzzer found 4 in 2,000 statements that PostgreSQL answers, because a WHERE makes them left joins. Now only one with no filter or join above it is refused.
+- **A FULL JOIN without an equality** stays accepted: PostgreSQL's 0A000 says only that it has no plan for one, and Greenplum's users join on `IS NOT DISTINCT FROM`.
+  The runner gives PostgreSQL the same join on `true` keys instead.
 - **Named windows** are now stored as they were written. No rename can touch a window's name, so writing them in place had protected nothing.
 - **A subquery without an alias** stays accepted. The runner adds an alias wherever PostgreSQL 15's error points, compares as usual, and counts these apart.
 - **DISTRIBUTED BY** is hidden from PostgreSQL, so our errors about it looked wrong. The runner now has PostgreSQL check the list for repeated and missing columns.

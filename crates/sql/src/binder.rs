@@ -85,8 +85,6 @@ pub(crate) struct Binder<'a> {
     pub collation: Option<String>,
     /// Those that the views, defaults and checks which it reads name.
     pub stored_collations: BTreeSet<String>,
-    /// The conditions of the statement's own full joins that have no equality between their sides.
-    pub keyless_full_joins: Vec<Expr>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
@@ -118,7 +116,6 @@ impl<'a> Binder<'a> {
             dropped_at_commit: None,
             frozen: None,
             collation: None,
-            keyless_full_joins: Vec::new(),
             stored_collations: BTreeSet::new(),
             denial: None,
             parameters,
@@ -143,7 +140,6 @@ impl<'a> Binder<'a> {
         }
         if let Some(query) = statement.query() {
             check_depth(&query.root, 0)?;
-            self.check_outermost_join(&query.root)?;
             if self.is_describing() {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }

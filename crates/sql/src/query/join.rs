@@ -7,7 +7,6 @@ use plan::logical::{JoinKind, Logical};
 
 use super::from::FromItem;
 use crate::binder::Binder;
-use crate::refusal::refuse;
 use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
 use crate::syntax::ast::{JoinConstraint, Preserved};
 
@@ -38,12 +37,6 @@ impl Binder<'_> {
             JoinConstraint::Cross => Vec::new(),
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
-                if matches!(preserved, Preserved::Both)
-                    && !self.is_in_stored_text()
-                    && !self.suits_full_join(&left.plan, &right.plan, &condition)
-                {
-                    self.keyless_full_joins.push(Expr::all(condition.clone().into_conjuncts()));
-                }
                 return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
             }
             JoinConstraint::Using { columns, .. } => columns.clone(),
@@ -68,39 +61,6 @@ impl Binder<'_> {
             sources.push(Source::anonymous([merged, rest].concat()));
         }
         Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?.extend(computed), sources })
-    }
-
-    /// PostgreSQL refuses a full join without a key, unless a condition above makes it another kind of join.
-    /// So one is refused here only if no filter or join is above it.
-    pub fn check_outermost_join(&self, plan: &Logical) -> Result<()> {
-        match (plan, plan.inputs().as_slice()) {
-            (Logical::Join { kind: JoinKind::Full, condition, .. }, _) => {
-                refuse(self.keyless_full_joins.contains(condition), "FULL JOIN without an equality between its sides")
-            }
-            (Logical::Filter { .. }, _) => Ok(()),
-            (_, [input]) => self.check_outermost_join(input),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether a condition is constant or equates the two sides.
-    fn suits_full_join(&self, left: &Logical, right: &Logical, condition: &Expr) -> bool {
-        let sides = [left.outputs(), right.outputs()];
-        let sides_read_by = |expr: &Expr| {
-            let needed = self.columns_needed_by(expr);
-            sides.each_ref().map(|side| side.iter().any(|column| needed.contains(&column.id)))
-        };
-        let is_key = |conjunct: &Expr| match conjunct {
-            Expr::Compare(CompareOp::Eq, first, second) => matches!(
-                (sides_read_by(first), sides_read_by(second)),
-                ([true, false], [false, true]) | ([false, true], [true, false])
-            ),
-            _ => false,
-        };
-        let simplified = || expr::simplify(condition.clone(), &expr::Context::default());
-        let is_joinable =
-            |condition: Expr| sides_read_by(&condition) == [false; 2] || condition.into_conjuncts().iter().any(is_key);
-        is_joinable(condition.clone()) || is_joinable(simplified())
     }
 
     fn using(&mut self, names: &[String], left: &[Source], right: &[Source], preserved: Preserved) -> Result<Using> {

@@ -24,15 +24,6 @@ CREATE OR REPLACE VIEW sorted AS SELECT id, route FROM parcel;
 CREATE OR REPLACE VIEW sorted AS SELECT id, route COLLATE "C", label FROM parcel;
 SELECT id FROM sorted WHERE route COLLATE "POSIX" > 'o';
 
--- A full join needs an equality between its sides, or a constant.
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON a.id < b.id;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON a.route IS NOT DISTINCT FROM b.route;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON a.id = 1;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON a.id < b.id WHERE a.id > 1;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON false;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON b.id + 1 = a.id AND a.label < b.label;
-SELECT count(*) FROM parcel a FULL JOIN parcel b ON (a.id = b.id AND a.id > 1) OR (a.id = b.id AND b.label = 'b');
-
 -- expect: 0A000
 SELECT 'ab' ~ repeat('a?b*', 2000);
 SELECT 'ab' ~ repeat('a?b*', 20);
