@@ -146,7 +146,9 @@ Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong ro
 - **`1/0` where no row reaches it.** Failing wherever constant folding fails would blame queries that PostgreSQL answers, since it prunes before it folds, and would make
   errors depend on which rules are on. A separate pass looks only where PostgreSQL surely computes, and only for division by zero.
 - **A FULL JOIN without an equality** stays accepted: PostgreSQL's 0A000 says only that it has no plan for one, and Greenplum's users join on `IS NOT DISTINCT FROM`.
-  The runner gives PostgreSQL the same join on `true` keys instead.
+  The runner gives PostgreSQL `ARRAY[a] = ARRAY[b]`, which means the same, compares as usual, and counts these apart.
+- **A FETCH that reports a later row's error** was in a cursor without ORDER BY, where any row may come first. The runner repeats the cursor's fetches in PostgreSQL
+  with the rows in other orders, and accepts the error only if that same FETCH is then the first to fail. Cursors still compute a batch at a time, even ordered ones.
 - **Named windows** are now stored as they were written. No rename can touch a window's name, so writing them in place had protected nothing.
 - **A subquery without an alias** stays accepted. The runner adds an alias wherever PostgreSQL 15's error points, compares as usual, and counts these apart.
 - **DISTRIBUTED BY** is hidden from PostgreSQL, so our errors about it looked wrong. The runner now has PostgreSQL check the list for repeated and missing columns.

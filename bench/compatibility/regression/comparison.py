@@ -36,6 +36,10 @@ FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for r
 WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something whose creation failed"
 TOO_SLOW = "not comparable: PostgreSQL timed out"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
+ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
+FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
+WITH_ALIASES = "once PostgreSQL's subqueries were given aliases"
+WITH_ARRAY_KEYS = "once PostgreSQL's FULL JOIN on IS NOT DISTINCT FROM was written as an equality of arrays"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
 CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
 INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id\b)"
@@ -64,11 +68,12 @@ VARIATIONS = [
 class Outcome:
     verdict: str
     detail: str = ""
-    has_added_aliases: bool = False
+    rewriting: str = ""
+    """How the statement was changed so that PostgreSQL could run it."""
 
     def heading(self):
         """What the statement is counted under."""
-        return self.verdict + ", once PostgreSQL's subqueries were given aliases" * self.has_added_aliases
+        return f"{self.verdict}, {self.rewriting}" if self.rewriting else self.verdict
 
 
 class Pair:
@@ -79,6 +84,11 @@ class Pair:
         self.theirs = theirs
         self.definitions = {}
         self.refused_names = set()
+        # Each cursor's FETCH and MOVE statements so far.
+        self.fetches = {}
+        system_relations = "SELECT relname FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace"
+        our_relations, their_relations = ({name.decode() for (name,) in each.require(system_relations).rows} for each in (ours, theirs))
+        self.relations_only_ours = our_relations - their_relations
         self.functions = {row[0].decode() for row in ours.require("SELECT DISTINCT proname FROM pg_proc").rows}
 
     def run(self, statement):
@@ -99,6 +109,7 @@ class Pair:
         name = portable.defined_name(sql)
         if name and is_kept:
             self.definitions[name] = sql
+            self.fetches.pop(name, None)
             self.refused_names.discard(name)
         elif name and name not in self.definitions:
             self.refused_names.add(name)
@@ -143,15 +154,21 @@ class Pair:
         if refusal := self.refusal(ours):
             return refusal
         theirs = answer_of(self.theirs, sql, data)
-        aliased = sql
+        rewriting = ""
         # Ledgerline follows PostgreSQL 16 here. Version 15 points at each subquery that lacks an alias.
         while theirs.error == "42601" and theirs.message.endswith(" in FROM must have an alias"):
             self.theirs.require("ROLLBACK TO unchanged")
-            aliased = portable.with_alias(aliased, theirs.position - 1)
-            theirs = answer_of(self.theirs, aliased, data)
+            sql = portable.with_alias(sql, theirs.position - 1)
+            rewriting = WITH_ALIASES
+            theirs = answer_of(self.theirs, sql, data)
+        if theirs.error == "0A000" and theirs.message.startswith("FULL JOIN is only supported"):
+            self.theirs.require("ROLLBACK TO unchanged")
+            sql = portable.with_array_keys(sql)
+            rewriting = WITH_ARRAY_KEYS
+            theirs = answer_of(self.theirs, sql, data)
         if not theirs.error:
             theirs = self.error_in_distribution(our_sql) or theirs
-        return replace(self.compare_answers(aliased, data, ours, theirs), has_added_aliases=aliased != sql)
+        return replace(self.compare_answers(sql, data, ours, theirs), rewriting=rewriting)
 
     def error_in_distribution(self, our_sql):
         """PostgreSQL has made the table without its DISTRIBUTED BY, and now judges that clause's list of columns.
@@ -171,6 +188,11 @@ class Pair:
 
     def compare_answers(self, sql, data, ours, theirs):
         outcome = self.judge(sql, ours, theirs)
+        if re.match(r"(?i)(?:fetch|move)\b", sql):
+            fetches = self.fetches.setdefault(sql.split()[-1].lower(), [])
+            fetches.append(sql)
+            if outcome.verdict == BLAMED and self.could_fail_to_fetch(fetches, ours.error):
+                return Outcome(FETCH_MAY_FAIL, outcome.detail)
         if outcome.verdict != OTHER_ROWS:
             return outcome
         text = self.with_definitions(sql)
@@ -205,6 +227,9 @@ class Pair:
             return Outcome(SAME_ERROR, detail)
         if ours.error and theirs.error in ("42P01", "3F000", "26000", "34000") and words(theirs.message) & self.refused_names:
             return Outcome(WITHOUT_TABLE, detail)
+        missing = re.fullmatch(r'relation "(?:pg_catalog\.)?(\w+)" does not exist', theirs.message)
+        if not ours.error and missing and missing[1] in self.relations_only_ours:
+            return Outcome(ONLY_OURS, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
         if self.is_lacking(ours):
@@ -267,6 +292,27 @@ class Pair:
 
     def variants(self, sql, data, text, columns):
         """PostgreSQL's answers under each of VARIATIONS."""
+        for direction in self.variations(text):
+            is_query = re.match(r"(?i)\(|select|with|values|table", sql)
+            varied = portable.with_random_ties_in_frames(portable.with_random_numbering(sql))
+            varied = portable.with_subqueries_shuffled(varied)
+            if direction and is_query:
+                varied = portable.with_ties_broken(varied, columns, direction)
+            variant = answer_of(self.theirs, varied, data)
+            if not variant.error:
+                yield variant
+
+    def could_fail_to_fetch(self, fetches, error):
+        """Whether, under one of VARIATIONS, the last of a cursor's fetches is the first to fail in PostgreSQL, with this error."""
+        query = self.query_behind(fetches[-1])
+        outcomes = []
+        for _ in self.variations(self.with_definitions(query)):
+            commands = [f"DECLARE varied CURSOR FOR {query}"] + [f"{fetch.rsplit(maxsplit=1)[0]} varied" for fetch in fetches]
+            outcomes.append([self.theirs.ask(command).error for command in commands])
+        return [""] * len(fetches) + [error] in outcomes
+
+    def variations(self, text):
+        """Puts PostgreSQL into each of VARIATIONS in turn, and yields the direction in which to break ties."""
         theirs = self.theirs
         theirs.require("ROLLBACK TO unchanged")
         tables = theirs.require("SELECT oid::regclass, relname FROM pg_class WHERE relkind = 'r' AND relowner <> 10").rows
@@ -281,15 +327,8 @@ class Pair:
                     theirs.require("ROLLBACK TO shuffled")
             for plan in forbidden:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
-            is_query = re.match(r"(?i)\(|select|with|values|table", sql)
-            varied = portable.with_random_ties_in_frames(portable.with_random_numbering(sql))
-            varied = portable.with_subqueries_shuffled(varied)
-            if direction and is_query:
-                varied = portable.with_ties_broken(varied, columns, direction)
-            variant = answer_of(theirs, varied, data)
+            yield direction
             theirs.require("ROLLBACK TO unchanged")
-            if not variant.error:
-                yield variant
 
 
 def could_be_fetched(rows, results):

@@ -98,6 +98,12 @@ def with_alias(sql, start):
     return f"{sql[:end]} AS unnamed_subquery_{start} {sql[end:]}"
 
 
+def with_array_keys(sql):
+    """Rewrites an ON that is only `a IS NOT DISTINCT FROM b`. Arrays compare their NULLs as equal, and can be hashed."""
+    condition = rf"\bon\s+({NAME})\s+is\s+not\s+distinct\s+from\s+({NAME})(?=\s*(?:$|\)|(?:where|group|order)\b))"
+    return re.sub(condition, r"ON ARRAY[\1] = ARRAY[\2]", sql, flags=FLAGS)
+
+
 def remove(pattern, sql):
     for found in reversed(list(pattern.finditer(outline(sql)))):
         sql = f"{sql[: found.start()]} {sql[found.end() :]}"

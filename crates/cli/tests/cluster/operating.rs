@@ -349,6 +349,9 @@ async fn views_answer_while_a_host_is_paused_and_the_history_outlives_the_leader
     let history = "SELECT number, time, \"desc\" FROM gp_configuration_history ORDER BY number";
     let remembered = admin.rows(history).await;
     assert!(remembered.iter().any(|event| event.ends_with("segment 3 on h3: primary lost")), "{remembered:#?}");
+    let by_dbid = "SELECT DISTINCT process.content || ' on ' || process.hostname FROM gp_configuration_history \
+                   JOIN gp_segment_configuration process USING (dbid) WHERE \"desc\" = 'segment 3 on h3: primary lost'";
+    assert_eq!(admin.rows(by_dbid).await, ["3 on h3"]);
     let status = cluster.status().await;
     status.on_host(&status.one(Role::Coordinator).host).kill();
     let after = cluster.await_status("there is a new leader", |it| it.term > status.term).await;

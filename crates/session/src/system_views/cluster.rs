@@ -1,5 +1,6 @@
 //! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use leader::{Change, Event};
@@ -18,7 +19,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_segment_configuration(12220), |live|
             for process in live.watcher.monitor.processes(&live.watcher.view.leader).await => {
-                dbid: Int4 = dbid(process, &live.watcher.layout()),
+                dbid: Int4 = dbid(&process.kind, &live.watcher.layout()),
                 content: Int4 = match &process.kind {
                     ProcessKind::Coordinator { .. } => NO_SEGMENT,
                     ProcessKind::Copy(copy) => copy.segment.0.into(),
@@ -50,8 +51,9 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 damaged_files: Int8 = process.health.and_then(|health| Some(health.integrity?.damaged_files)),
             }
         ),
-        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
+        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event, dbid) in live.watcher.events() => {
             time: TimestampTz = timestamp(event.at),
+            dbid: Int4 = *dbid,
             desc: Text = event.change.describe(&live.watcher.layout()),
             number: Int8 = *number,
             term: Int8 = event.term.0,
@@ -71,14 +73,23 @@ impl Watcher {
         self.view.leader.layout()
     }
 
-    fn events(&self) -> Vec<(u64, Event)> {
-        self.view.leader.history().events().collect()
+    /// Each with its number and its process's `dbid`. An event does not record a slot, so a copy's is looked up as of now.
+    fn events(&self) -> Vec<(u64, Event, Option<u32>)> {
+        let layout = self.layout();
+        let copies = self.view.leader.roster().copies.into_iter();
+        let copies: HashMap<_, _> =
+            copies.map(|copy| ((copy.segment, copy.place.host), dbid(&ProcessKind::Copy(copy), &layout))).collect();
+        let dbid_of = |change| match change {
+            Change::Elected(id) => Some(dbid(&ProcessKind::Coordinator { id, leads: true }, &layout)),
+            Change::Copy { segment, host, .. } => copies.get(&(segment, host)).copied(),
+        };
+        self.view.leader.history().events().map(|(number, event)| (number, event, dbid_of(event.change))).collect()
     }
 }
 
 /// From 1: the coordinators, and then every host's slots.
-fn dbid(process: &Process, layout: &ClusterLayout) -> u32 {
-    1 + match &process.kind {
+fn dbid(process: &ProcessKind, layout: &ClusterLayout) -> u32 {
+    1 + match process {
         ProcessKind::Coordinator { id, .. } => id.0.into(),
         ProcessKind::Copy(copy) => {
             let earlier_slots: u32 =
