@@ -118,7 +118,7 @@ That last costs 485 statements. Roles and grants are not run at all, nor the 261
 Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000.
 Only the last two columns' runners shuffle subqueries, so the ties left the first row without a change to Ledgerline.
 Of the catalogs' 421, at most a quarter became the same answer. In the last column 221 statements agree by [rules](catalogs-beside-postgresql.md), and 92 list built-in objects and are not compared.
-The runner still fails, on 151 statements, which [compatibility.md](../docs/compatibility.md) describes.
+The runner then still failed, on 151 statements. [compatibility.md](../docs/compatibility.md) has the present counts.
 
 ### Mending the binder
 
