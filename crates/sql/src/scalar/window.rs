@@ -203,9 +203,11 @@ impl Binder<'_> {
             ast::Over::Named(name) => Ok(self.named_window(name)?),
             ast::Over::Defined(window) => self.inherit(window),
         };
+        if let ast::Over::Named(name) | ast::Over::Defined(ast::Window { base: Some(name), .. }) = over {
+            self.level().used_windows.push(name.clone());
+        }
         let defined = self.in_clause(Clause::WindowDefinition, |binder| {
             let window = window?;
-            binder.record_window(over, &window);
             let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
