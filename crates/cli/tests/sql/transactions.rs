@@ -1,7 +1,7 @@
 //! What sessions that run at the same time see of each other.
 
 use futures::future::join_all;
-use testbed::{Cluster, Session, eventually, sqlstate};
+use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
@@ -157,5 +157,34 @@ async fn another_session_can_look_up_what_became_of_a_transaction() {
         writer.run(ending).await;
         assert_eq!(other.value(&status).await, outcome);
         assert_eq!(other.value(&format!("SELECT pg_xact_status('{id}'::xid8)")).await, outcome);
+    }
+}
+
+#[tokio::test]
+async fn copy_freeze_needs_a_table_that_is_new_since_the_last_savepoint() {
+    let (cluster, _, _) = two_sessions().await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    for (before, expected) in [
+        ("SELECT", Some("55000")),
+        ("TRUNCATE a", Some("55000")),
+        ("ALTER TABLE b ADD c int", Some("55000")),
+        ("TRUNCATE b; SAVEPOINT s", Some("55000")),
+        ("SAVEPOINT s; TRUNCATE b; ROLLBACK TO s", Some("55000")),
+        ("TRUNCATE b", None),
+        ("SAVEPOINT s; TRUNCATE b; RELEASE s", None),
+        ("DROP TABLE b; CREATE TABLE b (id int); ALTER TABLE b ADD n int", None),
+    ] {
+        wire.query(&format!("BEGIN; {before}")).await;
+        let mut replies = wire.query("COPY b FROM STDIN (FREEZE)").await;
+        if matches!(replies.last(), Some(Reply::Other('G', _))) {
+            wire.send('c', &[]).await;
+            replies = wire.until_ready().await;
+        }
+        let error = replies.iter().find_map(|reply| match reply {
+            Reply::Error { code, .. } => Some(code.as_str()),
+            _ => None,
+        });
+        assert_eq!(error, expected, "{before}");
+        wire.query("ROLLBACK").await;
     }
 }
