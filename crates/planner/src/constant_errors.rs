@@ -12,14 +12,21 @@ use expr::{Column, ColumnId, Context, Expr};
 use model::{Result, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
+use crate::scalar::substitute;
+
+const CERTAIN_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION];
+
 pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
     let mut search = Search::default();
     root.visit(&mut |node| {
         if let Logical::Scan(scan) = node {
-            search.table_columns.extend(scan.columns.iter().map(|(column, _)| column.id));
+            search.variables.extend(scan.columns.iter().map(|(column, _)| column.id));
         }
     });
     search.collect(root);
+    search.collect_single_row(root);
+    // Only now, since a filter with a subquery may stand apart from the constants that guard it.
+    search.variables.extend(std::mem::take(&mut search.subquery_results));
     outputs.iter().for_each(|column| search.use_column(column.id));
     while let Some(expr) = search.pending.pop() {
         search.visit(expr)?;
@@ -31,7 +38,11 @@ pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
 struct Search<'a> {
     /// The expressions that make the columns which have not been found in use yet.
     definitions: HashMap<ColumnId, &'a Expr>,
-    table_columns: HashSet<ColumnId>,
+    /// The columns that PostgreSQL never takes for constants.
+    variables: HashSet<ColumnId>,
+    subquery_results: Vec<ColumnId>,
+    /// The numbers of a one-row VALUES in FROM, which PostgreSQL puts in the place of their columns.
+    constants: Vec<(Column, Expr)>,
     /// What PostgreSQL is sure to compute, and has yet to be visited.
     pending: Vec<&'a Expr>,
     /// Has every rule enabled, and keeps those that fire out of the statement's record.
@@ -50,6 +61,9 @@ impl<'a> Search<'a> {
             Logical::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark { .. }), left, right, .. } => {
                 if let JoinKind::Mark { mark, test } = kind {
                     self.definitions.insert(mark.id, test);
+                    self.subquery_results.push(mark.id);
+                } else {
+                    self.subquery_results.extend(right.outputs().iter().map(|column| column.id));
                 }
                 self.collect(left);
                 // The subquery may be in a branch that is skipped, so its WHERE is left alone.
@@ -59,6 +73,25 @@ impl<'a> Search<'a> {
             }
             // Conditions with subqueries are filters of their own, apart from the constants that may guard them.
             Logical::Filter { predicate, .. } if self.varies(predicate) => self.pending.push(predicate),
+            _ => {}
+        }
+    }
+
+    /// Stops at whatever may keep PostgreSQL from merging a subquery in FROM into the query around it.
+    fn collect_single_row(&mut self, node: &Logical) {
+        match node {
+            Logical::Project { input, exprs } if !exprs.iter().any(|(_, expr)| expr.is_volatile()) => {
+                self.collect_single_row(input);
+                for (column, expr) in exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column)) {
+                    let source = self.constants.iter().find(|(source, _)| expr.as_column() == Some(*source));
+                    self.constants.extend(source.map(|(_, value)| (*column, value.clone())));
+                }
+            }
+            Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, left, .. } => self.collect_single_row(left),
+            Logical::Values { columns, rows } if rows.len() == 1 && !rows[0].iter().any(Expr::is_volatile) => {
+                let values = columns.iter().copied().zip(rows[0].iter().cloned());
+                self.constants = values.filter(|(_, value)| is_constant_arithmetic(value, &[])).collect();
+            }
             _ => {}
         }
     }
@@ -89,37 +122,42 @@ impl<'a> Search<'a> {
                 self.visit(otherwise)?;
             }
             Expr::Literal(..) => {}
-            _ if is_constant_arithmetic(expr) => match expr::evaluate_constant(expr, &self.context) {
-                Err(error) if error.state == SqlState::DIVISION_BY_ZERO => return Err(error),
-                // Any other error may come from a limit that PostgreSQL does not have, such as a numeric's digits.
-                _ => {}
-            },
+            _ if is_constant_arithmetic(expr, &self.constants) => {
+                match expr::evaluate_constant(&substitute(expr.clone(), &self.constants), &self.context) {
+                    Err(error) if CERTAIN_ERRORS.contains(&error.state) => return Err(error),
+                    // Any other error may come from a limit that PostgreSQL does not have, such as a numeric's digits.
+                    _ => {}
+                }
+            }
             _ => expr.children().into_iter().try_for_each(|operand| self.visit(operand))?,
         }
         Ok(())
     }
 
-    /// Whether PostgreSQL surely cannot reduce this to a constant. A subquery's column may turn out to be one.
+    /// Whether PostgreSQL surely cannot reduce this to a constant. A column of a subquery in FROM may turn out to be one.
     fn varies(&self, expr: &Expr) -> bool {
+        let expr = substitute(expr.clone(), &self.constants);
         let mut has_null = false;
         expr.visit(&mut |part| has_null |= matches!(part, Expr::Literal(Value::Null, _)));
         let columns = expr.columns();
         !has_null
             && !columns.is_empty()
-            && columns.iter().all(|column| self.table_columns.contains(column))
-            && !expr::simplify(expr.clone(), &self.context).columns().is_empty()
+            && columns.iter().all(|column| self.variables.contains(column))
+            && !expr::simplify(expr, &self.context).columns().is_empty()
     }
 }
 
 /// Such an expression depends on no setting, and takes no time to compute.
-fn is_constant_arithmetic(expr: &Expr) -> bool {
+fn is_constant_arithmetic(expr: &Expr, constants: &[(Column, Expr)]) -> bool {
     let is_number = expr.ty().is_exact_number() || matches!(expr.ty(), Type::Float4 | Type::Float8);
     is_number
         && match expr {
             Expr::Literal(..) => true,
-            Expr::Cast { input, .. } => is_constant_arithmetic(input),
+            Expr::Column(column) => constants.iter().any(|(constant, _)| constant == column),
+            Expr::Cast { input, .. } => is_constant_arithmetic(input, constants),
             Expr::Call { name, args, .. } => {
-                matches!(name.as_str(), "+" | "-" | "*" | "/" | "%") && args.iter().all(is_constant_arithmetic)
+                matches!(name.as_str(), "+" | "-" | "*" | "/" | "%" | "|/" | "sqrt")
+                    && args.iter().all(|arg| is_constant_arithmetic(arg, constants))
             }
             _ => false,
         }

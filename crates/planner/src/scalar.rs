@@ -94,5 +94,24 @@ pub fn rejects_nulls(predicate: &Expr, columns: &ColumnSet) -> bool {
 
 /// Whether values that are equal are also indistinguishable, as `1.0` and `1.00` are not.
 pub fn equal_means_same(ty: Type) -> bool {
-    !matches!(ty, Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
+    !matches!(ty.element().unwrap_or(ty), Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
+}
+
+/// Whether a predicate might keep one of two equal values and drop the other, as `n::text = '1.0'` does.
+pub fn tells_equal_values_apart(predicate: &Expr) -> bool {
+    fn is_value_of_column(operand: &Expr) -> bool {
+        match operand {
+            Expr::Cast { input, to, .. } if to.is_exact_number() || matches!(to, Type::Float4 | Type::Float8) => {
+                is_value_of_column(input)
+            }
+            _ => operand.as_column().is_some(),
+        }
+    }
+    let only_compares = matches!(predicate, Expr::Compare(..) | Expr::InList(..) | Expr::IsNull(_));
+    let tells_apart =
+        |operand: &Expr| !(only_compares && is_value_of_column(operand)) && tells_equal_values_apart(operand);
+    match predicate {
+        Expr::Column(column) => !equal_means_same(column.ty),
+        _ => predicate.children().into_iter().any(tells_apart),
+    }
 }

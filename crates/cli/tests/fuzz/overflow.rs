@@ -18,6 +18,8 @@ use crate::round::{error, must};
 
 /// A number, and a date or an interval.
 const OVERFLOWS: [&str; 2] = ["22003", "22008"];
+/// Only a result whose places are fixed fails with this message, so its trailing zeros count. One that has to drop
+/// them fails with another, which the narrow operators never excuse.
 const TOO_MANY_DIGITS: &str = "numeric field overflow";
 /// PostgreSQL may now compute what its own plan skipped. If it runs out of time, nothing is proved.
 const PROOF_TIMEOUT: &str = "'60s'";
@@ -162,6 +164,7 @@ async fn an_overflow_is_excused_only_if_postgresql_shows_it_in_that_statement() 
         ("SELECT n * (n - 1) FROM t".to_owned(), NUMERIC, None),
         ("SELECT CASE WHEN a < 0 THEN n * n END FROM t".to_owned(), NUMERIC, None),
         ("SELECT n * n FROM t".to_owned(), SMALLINT, None),
+        ("SELECT n * 1.00000000000000000000 FROM t".to_owned(), ("22003", "value overflows numeric format"), None),
     ] {
         assert_eq!(error(&wire.query(&sql).await), None, "{sql}");
         assert_eq!(prove(&mut wire, &sql, failure).await, proof, "{sql}");

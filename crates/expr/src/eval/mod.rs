@@ -241,6 +241,22 @@ fn widened_datetime(expr: &Expr) -> Option<&Expr> {
         .then_some(input)
 }
 
+/// One side of an equality, as a join computes it by itself. A date that no timestamp can hold gives what a comparison
+/// takes it for, which equals no timestamp, instead of failing.
+pub fn as_join_key(operand: &Expr) -> Expr {
+    if widened_datetime(operand).is_none() {
+        return operand.clone();
+    }
+    let branch = |beyond: i64| {
+        let beyond = Expr::Literal(Value::Int(beyond.into()), operand.ty());
+        (Expr::Compare(crate::CompareOp::Eq, Box::new(operand.clone()), Box::new(beyond.clone())), beyond)
+    };
+    Expr::Case {
+        branches: [cast::BEFORE_RANGE, cast::AFTER_RANGE].map(branch).into(),
+        otherwise: Box::new(operand.clone()),
+    }
+}
+
 impl Compiler<'_> {
     /// PostgreSQL compares dates and timestamps of different types without a cast, so ours must not fail.
     fn compile_compared(&self, operand: &Expr) -> Result<Node> {

@@ -30,8 +30,11 @@ pub const FOR_COMPARISON: Overload = function("", &[ANY], ANY, convert_for_compa
 /// A value that is out of the wider type's range lies between all of that type's finite values and an infinity.
 fn convert_for_comparison(r: Row) -> Result<Cell> {
     convert_datetime(r.int(0), r.ty(0), r.call.ty, &r.call.clock)
-        .or_else(|_| ok(if r.int(0) < 0 { i64::MIN + 1 } else { i64::MAX - 1 }))
+        .or_else(|_| ok(if r.int(0) < 0 { BEFORE_RANGE } else { AFTER_RANGE }))
 }
+
+pub const BEFORE_RANGE: i64 = i64::MIN + 1;
+pub const AFTER_RANGE: i64 = i64::MAX - 1;
 
 /// The scale of an integer or a `Decimal`.
 pub fn fixed_scale_of(ty: Type) -> Option<u8> {

@@ -24,6 +24,7 @@ use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
+use crate::scalar::equal_means_same;
 
 struct Domain<'a> {
     outer: &'a Outer,
@@ -148,12 +149,11 @@ impl Decorrelator<'_> {
     /// A subquery can tell `0` from `0.00`, or `1 day` from `24 hours`, although they are equal. So the text of each
     /// outer column of such a type is one more column of the domain.
     fn spellings(&mut self, outer: &[Column]) -> Vec<(Column, Expr)> {
-        let has_spellings = |ty: Type| matches!(ty, Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval);
         let spell = |column: &Column| {
             let text = Expr::Cast { input: Box::new((*column).into()), to: Type::Text, explicit: true };
             (self.columns.add("spelling", Type::Text), text)
         };
-        outer.iter().filter(|column| has_spellings(column.ty.element().unwrap_or(column.ty))).map(spell).collect()
+        outer.iter().filter(|column| !equal_means_same(column.ty)).map(spell).collect()
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<Pushed> {

@@ -280,6 +280,7 @@ impl Graph {
     fn operand(&self, planner: &mut Planner, expr: &Expr, owner: Option<usize>) -> Operand {
         let relations = self.relations_of(expr);
         let mut profile = self.profile.of_key(expr);
+        let expr = &expr::as_join_key(expr);
         // To the joins after its own, an outer join's right side is NULL wherever it found no match.
         if let Some(attachment) = self.attachment(relations).filter(|_| owner.is_none_or(|it| relations != 1 << it)) {
             profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);

@@ -12,7 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
+use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -106,8 +106,11 @@ impl Pushdown<'_> {
             Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
             _ => return filtered(node, predicates),
         };
+        // Beneath a grouping or a window, a predicate must keep or drop all the rows of a group alike.
+        let has_groups = matches!(node, Logical::Aggregate { .. } | Logical::Window { .. });
         let mut below = Vec::new();
-        hand_down(&mut predicates, &passable, &mut below, self.rules());
+        let may_pass = |predicate: &Expr| !(has_groups && tells_equal_values_apart(predicate));
+        hand_down_if(may_pass, &mut predicates, &passable, &mut below, self.rules());
         let input = node.inputs_mut().remove(0);
         *input = self.sink(input.take(), below);
         filtered(without_empty_inputs(node, self.rules()), predicates)
@@ -224,10 +227,21 @@ impl Pushdown<'_> {
 
 /// Moves the predicates that use only `side`'s columns to `handed`, and adds what the others imply for that side.
 fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr>, rules: &Rules) {
-    let is_own = |predicate: &Expr| predicate.columns().is_subset(side) && !predicate.is_volatile();
+    hand_down_if(|_| true, predicates, side, handed, rules);
+}
+
+fn hand_down_if(
+    may_pass: impl Fn(&Expr) -> bool,
+    predicates: &mut Vec<Expr>,
+    side: &ColumnSet,
+    handed: &mut Vec<Expr>,
+    rules: &Rules,
+) {
+    let is_own =
+        |predicate: &Expr| predicate.columns().is_subset(side) && !predicate.is_volatile() && may_pass(predicate);
     handed.extend(predicates.extract_if(.., |predicate| is_own(predicate) && rules.try_fire(Rule::PredicatePushdown)));
     let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)) && !is_own(predicate));
-    let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side));
+    let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side)).filter(&may_pass);
     handed.extend(implied.filter(|_| rules.try_fire(Rule::DisjunctionPushdown)).flat_map(Expr::into_conjuncts));
 }
 

@@ -10,7 +10,30 @@ SELECT id, '1999-01-01'::timestamptz > at, at = '-infinity'::timestamptz FROM re
 SELECT id FROM reading WHERE day IN ('2021-03-04'::timestamptz, 'infinity'::timestamptz);
 SELECT '400000-01-01'::date BETWEEN '2000-01-01'::timestamptz AND 'infinity'::timestamptz;
 SELECT id FROM reading WHERE day::timestamptz > '2021-03-04'::timestamptz;
+SELECT a.id, b.id FROM reading a JOIN reading b ON a.day = b.at;
+SELECT a.id, b.id FROM reading a FULL JOIN reading b ON a.day = b.at;
+SELECT a.id, b.id FROM reading a JOIN reading b ON a.day IS NOT DISTINCT FROM b.at;
+SELECT id, day IN (SELECT at FROM reading), at NOT IN (SELECT day FROM reading WHERE id < 4) FROM reading;
+SELECT a.id FROM reading a JOIN reading b ON a.day = b.at JOIN reading c ON c.day = b.at;
 RESET TIME ZONE;
+
+-- The columns of a single row of VALUES are constants, and a subquery's result is none.
+SELECT CASE WHEN 1 > ALL (SELECT 0) THEN a ELSE a % 0 END FROM (VALUES (3, -2)) t(a, b);
+SELECT b / a BETWEEN (VALUES (2)) AND b % 0 FROM (VALUES (3, -2)) t(a, b);
+SELECT 0 BETWEEN (VALUES (a)) AND |/ -1 FROM (VALUES (3, -2)) t(a, b);
+SELECT 1 BETWEEN (VALUES (2)) AND |/ b FROM (VALUES (3, -2)) t(a, b);
+SELECT CASE WHEN a = 0 THEN 0 ELSE 1 / a END FROM (VALUES (0)) t(a);
+SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (VALUES (0), (0)) t(a);
+SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (SELECT * FROM (VALUES (0)) t(a) LIMIT 1) s;
+SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (SELECT * FROM (VALUES (0)) t(a) OFFSET 0) s;
+SELECT id FROM reading WHERE false AND (SELECT 1) > 1 / 0;
+
+-- A product of 39 digits gives up a trailing zero, unless the types of its factors fix its places.
+CREATE TABLE factor (free numeric, fixed bigint) DISTRIBUTED RANDOMLY;
+INSERT INTO factor VALUES (614180323328, 614180323328);
+SELECT trim_scale(free * (free * 0.50) * (free * 0.50)) FROM factor;
+-- expect: 22003
+SELECT trim_scale(fixed * (fixed * 0.50) * (fixed * 0.50)) FROM factor;
 
 -- A bad RANGE offset fails only when a key is measured by it. A bad ROWS offset always does.
 SELECT count(*) OVER (ORDER BY level RANGE 'NaN' PRECEDING) FROM reading WHERE id > 9;
