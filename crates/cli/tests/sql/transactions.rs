@@ -129,6 +129,28 @@ async fn dropping_a_sessions_temporary_views_does_not_fail_a_drop_that_cascades_
 }
 
 #[tokio::test]
+async fn a_schema_is_not_dropped_from_under_a_new_view_that_names_it() {
+    const CREATE: &str = "CREATE VIEW v AS SELECT 's'::regnamespace::text AS name";
+    let (_cluster, first, second) = two_sessions().await;
+    let refusal = async |sql: &str| sqlstate(&second.try_rows(sql).await.unwrap_err()).unwrap().to_owned();
+    for (earlier, later, refused_with) in [(CREATE, "DROP SCHEMA s", "2BP01"), ("DROP SCHEMA s", CREATE, "3F000")] {
+        first.run("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s").await;
+        first.run(&format!("BEGIN; {earlier}")).await;
+        let commit_later = async {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            first.run("COMMIT").await;
+        };
+        assert_eq!(tokio::join!(refusal(later), commit_later).0, refused_with);
+
+        first.run("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s").await;
+        second.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        first.run(earlier).await;
+        assert_eq!(refusal(later).await, "40001");
+        second.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_session_can_drop_hundreds_of_temporary_relations() {
     let (_cluster, owner, other) = two_sessions().await;
     owner.run(&(0..300).map(|number| format!("CREATE TEMP VIEW v{number} AS SELECT 1;")).collect::<String>()).await;

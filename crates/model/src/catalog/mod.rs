@@ -161,6 +161,14 @@ impl Relation {
         if self.as_table().is_some() { "table" } else { "view" }
     }
 
+    /// The schemas that its query, defaults and checks name as a `regnamespace`.
+    pub fn named_schemas(&self) -> impl Iterator<Item = ObjectId> {
+        let query = if let Relation::View(view) = self { Some(&view.query) } else { None };
+        let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
+        let checks = self.checks().iter().map(|check| &check.condition);
+        query.into_iter().chain(defaults).chain(checks).flat_map(Definition::schemas)
+    }
+
     fn references(&self) -> impl Iterator<Item = ObjectId> {
         let query = if let Relation::View(view) = self { Some(&view.query) } else { None };
         query.into_iter().flat_map(Definition::relations)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::{Fields, ReadView, Rows};
 use memory::Reservation;
-use model::catalog::changed_meanwhile;
+use model::catalog::{Catalog, Relation, changed_meanwhile};
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
@@ -226,7 +226,18 @@ impl Session {
         if transaction.has_fixed_snapshot() {
             let then = view.snapshot.catalog();
             let now = transaction.leader.snapshot().await?;
-            if locks.iter().any(|&(object, _)| then.get(object) != now.catalog().get(object)) {
+            let now = now.catalog();
+            let has_changed = |&(object, mode): &(ObjectId, LockMode)| match then.get(object) {
+                Some(relation) => now.get(object) != Some(relation),
+                // A schema, or an object that this transaction has made.
+                None => {
+                    let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);
+                    let dependents = |catalog| Catalog::relations(catalog).filter(names_it);
+                    then.access(object).is_some() != now.access(object).is_some()
+                        || mode == LockMode::Exclusive && dependents(then).ne(dependents(now))
+                }
+            };
+            if locks.iter().any(has_changed) {
                 return Err(changed_meanwhile());
             }
         }

@@ -30,7 +30,14 @@ impl Binder<'_> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
             CatalogChange::Drop(id) => self.lock(*id, LockMode::Exclusive),
+            CatalogChange::DropSchema { name } if let Some(id) = self.catalog.schema_id(name) => {
+                self.lock(id, LockMode::Exclusive);
+            }
             _ => {}
+        }
+        // DROP SCHEMA must wait for this definition to commit, or it would not see what depends on the schema.
+        if let CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } = &change {
+            new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
         }
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
