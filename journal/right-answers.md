@@ -201,6 +201,8 @@ Six findings of the long runs were overflows. Four were in a subquery in FROM wh
 This makes the fuzzer accept statements that it used to report. Each is printed, and counted in the summary line.
 A subquery in an expression is never excused, nor is a division by zero or an overflow in a column that the statement does not name.
 The digits are counted as PostgreSQL prints them, with trailing zeros: the product of seed 1521051 has 35 before its point and four zeros after.
+That product's places are fixed by its factors' types, so it cannot drop them. The document promised too much, and was corrected: letting the places vary
+would take every wide product from 128-bit loops to 256-bit ones (not measured). A result that must drop zeros fails with another message, which is never excused.
 
 Replayed from their scripts, five of the six are proved. **Seed 1304027 is not**, and stays a finding: PostgreSQL does not finish its subquery in the 60 s that a proof may take.
 With a planted bug, by which any function of two arguments that gave a numeric raised 22003 on a batch of over 50 rows, two rounds had three findings and excused nothing.
