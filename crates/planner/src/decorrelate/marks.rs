@@ -32,7 +32,7 @@ impl Test {
 }
 
 fn is_null(expr: Expr) -> Expr {
-    Expr::IsNull(Box::new(expr))
+    Expr::IsNull(Box::new(expr::as_join_key(&expr)))
 }
 
 fn and(condition: Expr, more: Expr) -> Expr {
@@ -147,6 +147,7 @@ impl Decorrelator<'_> {
             CompareOp::Gt | CompareOp::GtEq => &[AggregateFunction::Min],
             _ => &[AggregateFunction::Min, AggregateFunction::Max],
         };
+        let candidate = expr::as_join_key(&candidate);
         let ty = candidate.ty();
         let has_null = self.columns.add("has_null", Type::Bool);
         let extreme = |function: &AggregateFunction| {

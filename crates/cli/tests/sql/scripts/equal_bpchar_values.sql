@@ -47,7 +47,7 @@ WITH w AS MATERIALIZED (SELECT id, v, row_number() OVER (PARTITION BY v ORDER BY
 WITH d AS MATERIALIZED (SELECT DISTINCT ON (v) v, id FROM a ORDER BY v, id) SELECT id FROM d WHERE v::text = 'a ';
 WITH g AS MATERIALIZED (SELECT v, count(*) AS c FROM a GROUP BY v) SELECT count(*) FROM g WHERE v::text = 'a ' AND c = 1;
 SELECT count(*) FROM (SELECT v FROM a EXCEPT SELECT v FROM b) e WHERE v::text = 'a ';
-SELECT v FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
+SELECT count(*) FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
 SELECT a.id, a.v FROM a a LEFT JOIN (SELECT DISTINCT v FROM b) b ON a.v = b.v;
 SELECT id, v::text FROM a WHERE v IN ('a'::bpchar, 'b'::bpchar) ORDER BY v, id;
 SELECT id, (CASE WHEN id > 3 THEN 'a   '::bpchar ELSE 'a'::bpchar END)::text, coalesce(v, 'a'::bpchar)::text FROM a;

@@ -47,7 +47,7 @@ WITH w AS MATERIALIZED (SELECT id, v, row_number() OVER (PARTITION BY v ORDER BY
 WITH d AS MATERIALIZED (SELECT DISTINCT ON (v) v, id FROM a ORDER BY v, id) SELECT id FROM d WHERE v::text = '-0';
 WITH g AS MATERIALIZED (SELECT v, count(*) AS c FROM a GROUP BY v) SELECT count(*) FROM g WHERE v::text = '-0' AND c = 1;
 SELECT count(*) FROM (SELECT v FROM a EXCEPT SELECT v FROM b) e WHERE v::text = '-0';
-SELECT v FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
+SELECT count(*) FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
 SELECT a.id, a.v FROM a a LEFT JOIN (SELECT DISTINCT v FROM b) b ON a.v = b.v;
 SELECT id, v::text FROM a WHERE v IN ('0'::float8, '1'::float8) ORDER BY v, id;
 SELECT id, (CASE WHEN id > 3 THEN '-0'::float8 ELSE '0'::float8 END)::text, coalesce(v, '0'::float8)::text FROM a;

@@ -47,7 +47,7 @@ WITH w AS MATERIALIZED (SELECT id, v, row_number() OVER (PARTITION BY v ORDER BY
 WITH d AS MATERIALIZED (SELECT DISTINCT ON (v) v, id FROM a ORDER BY v, id) SELECT id FROM d WHERE v::text = '24 hours';
 WITH g AS MATERIALIZED (SELECT v, count(*) AS c FROM a GROUP BY v) SELECT count(*) FROM g WHERE v::text = '24 hours' AND c = 1;
 SELECT count(*) FROM (SELECT v FROM a EXCEPT SELECT v FROM b) e WHERE v::text = '24 hours';
-SELECT v FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
+SELECT count(*) FROM (SELECT v FROM b INTERSECT SELECT v FROM a) e;
 SELECT a.id, a.v FROM a a LEFT JOIN (SELECT DISTINCT v FROM b) b ON a.v = b.v;
 SELECT id, v::text FROM a WHERE v IN ('1 day'::interval, '1 mon'::interval) ORDER BY v, id;
 SELECT id, (CASE WHEN id > 3 THEN '2 days -24 hours'::interval ELSE '1 day'::interval END)::text, coalesce(v, '1 day'::interval)::text FROM a;

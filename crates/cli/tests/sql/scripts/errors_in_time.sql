@@ -14,6 +14,7 @@ SELECT a.id, b.id FROM reading a JOIN reading b ON a.day = b.at;
 SELECT a.id, b.id FROM reading a FULL JOIN reading b ON a.day = b.at;
 SELECT a.id, b.id FROM reading a JOIN reading b ON a.day IS NOT DISTINCT FROM b.at;
 SELECT id, day IN (SELECT at FROM reading), at NOT IN (SELECT day FROM reading WHERE id < 4) FROM reading;
+SELECT id, at < ALL (SELECT day FROM reading WHERE id < 2), day > ANY (SELECT at FROM reading) FROM reading;
 SELECT a.id FROM reading a JOIN reading b ON a.day = b.at JOIN reading c ON c.day = b.at;
 RESET TIME ZONE;
 
