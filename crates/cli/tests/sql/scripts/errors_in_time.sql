@@ -27,7 +27,8 @@ SELECT CASE WHEN a = 0 THEN 0 ELSE 1 / a END FROM (VALUES (0)) t(a);
 SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (VALUES (0), (0)) t(a);
 SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (SELECT * FROM (VALUES (0)) t(a) LIMIT 1) s;
 SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (SELECT * FROM (VALUES (0)) t(a) OFFSET 0) s;
-SELECT id FROM reading WHERE false AND (SELECT 1) > 1 / 0;
+CREATE TABLE no_reading (id int);
+SELECT id FROM no_reading WHERE false AND (SELECT id) > 1 / 0;
 
 -- A product of 39 digits gives up a trailing zero, unless the types of its factors fix its places.
 CREATE TABLE factor (free numeric, fixed bigint) DISTRIBUTED RANDOMLY;
