@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `query` | plans a query, and decides whether to run it again after a failure |
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
+//! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `rows` | carries the result to the client |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
@@ -17,6 +18,7 @@ mod attempt;
 mod copy_files;
 mod dispatcher;
 mod plan_queue;
+mod probes;
 mod query;
 mod read_view;
 mod registry;

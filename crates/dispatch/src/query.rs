@@ -1,11 +1,12 @@
 //! Plans a bound query and runs it, again if need be.
 //!
-//! A query is run again for one of three reasons, and only while its client has seen none of its rows:
+//! A query is run again for one of four reasons, and only while its client has seen none of its rows:
 //!
 //! - A segment was lost. The query waits for the failover.
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
 //!   worker and a generous minimum.
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
+//! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //!
 //! Each retry plans the query anew and restarts all of its stages.
 
@@ -17,9 +18,10 @@ use executor::Tuning;
 use expr::Expr;
 use memory::{Account, Reservation};
 use model::catalog::Table;
+use model::statistics::TableStatistics;
 use model::{Result, Retry, SegmentId, SqlError, SqlState};
 use plan::logical::{Logical, Query};
-use planner::Planned;
+use planner::{Planned, Probing, Rewritten};
 use tokio::time::Instant;
 
 use crate::attempt::{Attempt, ClientData, Finished};
@@ -136,12 +138,17 @@ impl Dispatch {
 
     /// Returns the plan, and the reservation that accounts for it.
     pub async fn plan(&self, options: planner::Options) -> Result<(Planned, Reservation)> {
+        self.plan_from(options, None).await
+    }
+
+    /// Plans `rewritten`, which was made from the query, or else the query itself.
+    pub(crate) async fn plan_from(
+        &self,
+        options: planner::Options,
+        rewritten: Option<&Rewritten>,
+    ) -> Result<(Planned, Reservation)> {
         self.prepare_system_functions().await?;
-        let mut tables = HashMap::new();
-        scanned_tables(&self.query.root, &mut tables);
-        let describe = async |table: &Table| Some((table.id, self.dispatcher.statistics.of(table, &self.view).await?));
-        let described: Vec<_> = tables.into_values().map(describe).collect();
-        let statistics = futures::future::join_all(described).await.into_iter().flatten().collect();
+        let statistics = self.statistics().await;
 
         let leader = &self.view.leader;
         let segments = leader.segments();
@@ -155,12 +162,27 @@ impl Dispatch {
             context: &self.context,
             options,
         };
+        if let Some(rewritten) = rewritten {
+            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
+        }
         let query = copy_files::look_up(&self.query, &self.dispatcher, leader).await?;
-        let plan = || self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment));
-        self.dispatcher.plan_queue.run(&self.query, plan).await
+        self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
     }
 
-    async fn prepare_system_functions(&self) -> Result<()> {
+    /// Returns what `work` makes, and the reservation that accounts for it.
+    pub(crate) async fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        self.dispatcher.plan_queue.run(&self.query, || self.memory.reservation().weigh(work)).await
+    }
+
+    pub(crate) async fn statistics(&self) -> HashMap<model::ObjectId, Arc<TableStatistics>> {
+        let mut tables = HashMap::new();
+        scanned_tables(&self.query.root, &mut tables);
+        let describe = async |table: &Table| Some((table.id, self.dispatcher.statistics.of(table, &self.view).await?));
+        let described: Vec<_> = tables.into_values().map(describe).collect();
+        futures::future::join_all(described).await.into_iter().flatten().collect()
+    }
+
+    pub(crate) async fn prepare_system_functions(&self) -> Result<()> {
         let Some(system) = &self.context.system else { return Ok(()) };
         let mut functions = HashSet::new();
         let mut note = |part: &Expr| {
@@ -175,27 +197,52 @@ impl Dispatch {
         Ok(())
     }
 
-    /// Plans the query and runs that plan once.
+    /// Plans the query and runs it. Each time that probes find a smaller plan, that one is run instead.
     async fn attempt(
         &self,
         options: planner::Options,
         delivery: &Delivery<'_>,
-        client_data: Option<ClientData>,
+        mut client_data: Option<ClientData>,
         is_memory_retry: bool,
     ) -> Result<Finished> {
-        let (planned, _plan_memory) = self.plan(options).await?;
-        let attempt = Attempt {
+        // A client's data cannot be asked for twice.
+        let probing = if copy_files::load_of(&self.query).is_some() { Probing::Never } else { options.probing };
+        let mut smaller = if probing == Probing::Always { Box::pin(self.probe_at_once(options)).await } else { None };
+        loop {
+            let current = smaller.as_ref().map(|(plan, _)| plan);
+            let run = async {
+                let (planned, _plan_memory) = self.plan_from(options, current).await?;
+                self.attempt_of(&self.record, delivery, is_memory_retry).run(planned, client_data.take()).await
+            };
+            let probes = Box::pin(self.probe_when_slow(options, current, delivery));
+            let found = tokio::select! {
+                biased;
+                outcome = run => return outcome,
+                Some(found) = probes, if probing != Probing::Never => found,
+            };
+            assert!(!delivery.has_begun(), "a query is never restarted once its client has seen a row");
+            self.record.retry(&"an input of one of its joins is empty");
+            smaller = Some(found);
+        }
+    }
+
+    pub(crate) fn attempt_of<'a>(
+        &'a self,
+        record: &'a Arc<QueryRecord>,
+        delivery: &'a Delivery<'a>,
+        is_memory_retry: bool,
+    ) -> Attempt<'a> {
+        Attempt {
             dispatcher: &self.dispatcher,
             view: &self.view,
             context: &self.context,
             tuning: self.tuning,
             memory: &self.memory,
-            record: &self.record,
+            record,
             delivery,
             is_load: copy_files::load_of(&self.query).is_some(),
             is_memory_retry,
-        };
-        attempt.run(planned, client_data).await
+        }
     }
 }
 

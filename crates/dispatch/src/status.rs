@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use executor::{JobProgress, JobReport, LoadCounters};
-use model::{QueryId, RoleId, Site, SqlError, SqlState};
+use model::{QueryId, RoleId, Site, SqlState};
 use parking_lot::Mutex;
 use plan::physical::Operator;
 use planner::{OutlineNode, Planned};
@@ -217,8 +217,8 @@ impl QueryRecord {
         status.id
     }
 
-    /// The attempt has failed, and the query is to be planned and run again.
-    pub(crate) fn retry(&self, error: &SqlError) {
+    /// The attempt has failed or been given up, and the query is to be planned and run again.
+    pub(crate) fn retry(&self, error: &dyn std::fmt::Display) {
         let mut status = self.0.lock();
         let failed = status.id;
         status.id.attempt += 1;

@@ -11,7 +11,8 @@
 //!    [`empty_build`] marks the joins whose probe side may be skipped.
 //! 5. [`validate`] checks the result.
 //!
-//! Whatever is optional in steps 2 to 4 is a [`model::Rule`].
+//! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
+//! queries that can show parts of step 2's result to be empty.
 //!
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
@@ -19,6 +20,7 @@ mod actuals;
 mod cost;
 mod dataflow;
 mod decorrelate;
+mod emptiness;
 mod empty_build;
 mod environment;
 mod estimate;
@@ -35,6 +37,7 @@ mod scalar;
 mod subquery_joins;
 mod validate;
 
+use expr::{Column, Context};
 use model::catalog::Distribution;
 use model::{Result, RuleSet, SegmentId};
 use plan::Columns;
@@ -43,7 +46,8 @@ use plan::physical::Plan;
 
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
-pub use environment::{Environment, Options};
+pub use emptiness::{Probe, Prober};
+pub use environment::{Environment, Options, Probing};
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
 
@@ -67,14 +71,31 @@ pub fn segments_with_every_copy(plan: &Logical, cluster_segments: u16) -> u16 {
     segments
 }
 
+/// A query after steps 1 and 2. No part of it depends on the rows around it, so a part can be run alone.
+#[derive(Clone)]
+pub struct Rewritten {
+    root: Logical,
+    outputs: Vec<Column>,
+    columns: Columns,
+}
+
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
-    let any_segment = environment.any_segment.0 % segments_with_every_copy(&query.root, environment.segments);
-    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
+    plan_rewritten(rewritten(query, environment.context, environment.options)?, environment)
+}
+
+pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Rewritten> {
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
-    let root = decorrelate::decorrelate(root, &wanted, &mut columns, environment.context, environment.options)?;
-    let root = rewrite::rewrite(root, &wanted, &mut columns, environment.context);
+    let root = decorrelate::decorrelate(root, &wanted, &mut columns, context, options)?;
+    let root = rewrite::rewrite(root, &wanted, &mut columns, context);
+    Ok(Rewritten { root, outputs, columns })
+}
+
+pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
+    let Rewritten { root, outputs, mut columns } = query;
+    let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
+    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
     let plan = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;

@@ -56,7 +56,7 @@ pub fn is_cheap_to_repeat(node: &Logical) -> bool {
 }
 
 /// Whether the subtree must run even if nobody wants its rows.
-fn writes(node: &Logical) -> bool {
+pub fn writes(node: &Logical) -> bool {
     contains(node, &Logical::writes)
 }
 

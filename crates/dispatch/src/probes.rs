@@ -1,0 +1,119 @@
+//! Looks for empty inputs beside a query that has run far longer than reading its tables explains.
+//!
+//! Such a query is usually forming the pairs of a huge join. If another input turns out to be empty, nothing needs those
+//! pairs, but no plan can know beforehand which input to try first. So the planner's [`Prober`] makes small queries that
+//! try them all, each for a short time. The query goes on meanwhile, and is started again only if a join can be dropped.
+//!
+//! Invariant: a probe reads the query's own snapshot and writes nothing. One that fails or runs out of time shows nothing.
+
+use std::time::Duration;
+
+use memory::Reservation;
+use model::Result;
+use planner::{Prober, Rewritten};
+
+use crate::query::Dispatch;
+use crate::rows::Delivery;
+use crate::status::QueryRecord;
+
+/// A query is first probed after this long ...
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// ... and this much more for each row that one segment scans, which is about a hundred times what a row usually takes.
+const PATIENCE_PER_ROW: Duration = Duration::from_micros(5);
+/// A probe gets this fraction of the time for which the query has run.
+const BUDGET_DIVISOR: u32 = 4;
+/// The probes are run again, with more time each, once the query's running time has doubled.
+const MOST_ROUNDS: usize = 3;
+
+/// A plan without some empty regions, and the reservation that accounts for it.
+pub(crate) type SmallerPlan = (Rewritten, Reservation);
+
+struct Round {
+    smaller: Option<SmallerPlan>,
+    ran_out_of_time: bool,
+}
+
+impl Dispatch {
+    /// Waits until the query is slow, and then probes `current`, or else the query as it was written.
+    pub(crate) async fn probe_when_slow(
+        &self,
+        options: planner::Options,
+        current: Option<&Rewritten>,
+        delivery: &Delivery<'_>,
+    ) -> Option<SmallerPlan> {
+        let earlier = self.running_time();
+        tokio::time::sleep(LEAST_PATIENCE).await;
+        let mut due = earlier + LEAST_PATIENCE + self.time_to_scan().await;
+        for _ in 0..MOST_ROUNDS {
+            while let Some(rest) = due.checked_sub(self.running_time()) {
+                tokio::time::sleep(rest.max(LEAST_PATIENCE / BUDGET_DIVISOR)).await;
+            }
+            if delivery.has_begun() {
+                return None;
+            }
+            let round = self.probe_round(options, current, due / BUDGET_DIVISOR).await.ok()?;
+            if round.smaller.is_some() || !round.ran_out_of_time {
+                return round.smaller.filter(|_| !delivery.has_begun());
+            }
+            due = 2 * self.running_time();
+        }
+        None
+    }
+
+    /// Probes a query before it starts, as `ledgerline.force_probes` asks.
+    pub(crate) async fn probe_at_once(&self, options: planner::Options) -> Option<SmallerPlan> {
+        self.probe_round(options, None, LEAST_PATIENCE / BUDGET_DIVISOR).await.ok()?.smaller
+    }
+
+    fn running_time(&self) -> Duration {
+        let status = self.record.status();
+        status.elapsed().saturating_sub(status.queued())
+    }
+
+    async fn time_to_scan(&self) -> Duration {
+        let statistics = self.statistics().await;
+        let mut rows = 0.0;
+        self.query.root.visit(&mut |node| {
+            if let plan::logical::Logical::Scan(scan) = node {
+                rows += statistics.get(&scan.table.id).map_or(0.0, |table| table.rows);
+            }
+        });
+        PATIENCE_PER_ROW.mul_f64(rows / f64::from(self.view.leader.segments()))
+    }
+
+    async fn probe_round(
+        &self,
+        options: planner::Options,
+        current: Option<&Rewritten>,
+        budget: Duration,
+    ) -> Result<Round> {
+        let rules = &self.context.rules;
+        self.prepare_system_functions().await?;
+        let rewritten = || match current {
+            Some(current) => Ok(current.clone()),
+            None => planner::rewritten(self.query.clone(), &self.context, options),
+        };
+        let (mut prober, prober_memory) = self.run_planner(|| rewritten().map(Prober::new)).await?;
+        let mut ran_out_of_time = false;
+        while let (Some((probe, query)), _memory) = self.run_planner(|| Ok(prober.next_probe(rules))).await? {
+            match tokio::time::timeout(budget, self.is_empty(options, &query)).await {
+                Ok(Ok(true)) => prober.note_empty(probe),
+                Ok(Ok(false) | Err(_)) => {}
+                Err(_) => {
+                    ran_out_of_time = true;
+                    prober.note_slow(probe);
+                }
+            }
+        }
+        let (smaller, _) = self.run_planner(|| Ok(prober.into_smaller_plan(rules))).await?;
+        Ok(Round { smaller: smaller.map(|plan| (plan, prober_memory)), ran_out_of_time })
+    }
+
+    /// Runs a probe. It is admitted like any query, under an id of its own.
+    async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
+        let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        let (planned, _plan_memory) = self.plan_from(options, Some(query)).await?;
+        let finished = self.attempt_of(&record, &Delivery::Keep, false).run(planned, None).await?;
+        Ok(finished.spool.rows_pushed() == 0)
+    }
+}
