@@ -18,10 +18,12 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use crate::Rewritten;
 use crate::rewrite::{contains, prune, writes};
-use crate::scalar::{ColumnSet, equal_means_same, ids, rejects_nulls};
+use crate::scalar::{ColumnSet, equal_means_same, ids, rejects_nulls, size, substitute};
 
 /// A join of many tables has too many pairs to try.
 const MOST_PROBES: usize = 500;
+/// Nested projections could double a conjunct at each level. A probe is sound without any of its conjuncts.
+const LARGEST_CONJUNCT: usize = 500;
 
 /// The positions of the inputs that lead from the root to a node.
 type Address = Vec<usize>;
@@ -192,10 +194,9 @@ impl Finder<'_> {
                 self.collect(input(0), region);
                 region.inner_nodes.push(address);
             }
-            Logical::Project { .. } => {
-                // A column that is made here must not be taken for one of the same name beneath.
-                let made = ids(&node.new_columns());
-                region.conjuncts.retain(|conjunct| conjunct.columns().is_disjoint(&made));
+            Logical::Project { exprs, .. } => {
+                let spelled_out = region.conjuncts.drain(..).map(|conjunct| substitute(conjunct, exprs));
+                region.conjuncts = spelled_out.filter(|conjunct| size(conjunct) <= LARGEST_CONJUNCT).collect();
                 self.collect(input(0), region);
             }
             Logical::Sort { .. } | Logical::Window { .. } | Logical::Series { .. } => self.collect(input(0), region),

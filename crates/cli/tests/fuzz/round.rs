@@ -18,6 +18,8 @@ use crate::tally::Tally;
 
 pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
+/// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
+const STATEMENTS_PER_PROBING: usize = 100;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
@@ -98,6 +100,7 @@ impl Round {
             if number % STATEMENTS_PER_SETTINGS == 0 {
                 round.disabled = disabled_rules(&dice);
                 switches = settings(&dice, round.disabled);
+                switches += &format!("; SET ledgerline.force_probes = {}", number % STATEMENTS_PER_PROBING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }

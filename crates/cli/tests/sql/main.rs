@@ -8,6 +8,7 @@ mod drivers;
 mod memory;
 mod narrow;
 mod outside;
+mod probes;
 mod protocol;
 mod reclamation;
 mod rules;

@@ -42,16 +42,24 @@ pub fn explore(graph: &Graph, search: &mut Search, rules: &Rules) {
 }
 
 fn join_greedily(graph: &Graph, search: &mut Search, parts: &mut Vec<Set>) {
-    let mut smallest = |connected: bool| {
+    let mut smallest = |partners_of: &dyn Fn(Set) -> Set| {
         let pairs = parts.iter().enumerate().flat_map(|(index, a)| {
-            let reach = if connected { graph.neighbours(*a) } else { Set::MAX };
+            let reach = partners_of(*a);
             parts[index + 1..].iter().filter(move |b| reach & *b != 0).map(move |b| (*a, *b))
         });
         let sized = pairs.filter_map(|(a, b)| Some((a, b, search.estimate(&Split::new(graph, a, b)?))));
         sized.min_by(|x, y| x.2.total_cmp(&y.2))
     };
-    let (a, b, _) =
-        smallest(true).or_else(|| smallest(false)).expect("the order in which the query was written is legal");
+    // A cross product that an attached relation waits for comes before any other, since that relation's conditions
+    // may then connect the remaining parts.
+    let required_with = |part: Set| {
+        let required = graph.relations.iter().filter_map(|relation| Some(relation.attachment.as_ref()?.requires));
+        required.filter(|required| required & part != 0).fold(0, |all, required| all | required)
+    };
+    let (a, b, _) = smallest(&|part| graph.neighbours(part))
+        .or_else(|| smallest(&required_with))
+        .or_else(|| smallest(&|_| Set::MAX))
+        .expect("the order in which the query was written is legal");
     search.join(a, b);
     parts.retain(|part| *part != a && *part != b);
     parts.push(a | b);

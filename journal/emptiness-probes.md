@@ -1,0 +1,56 @@
+# Probing a slow statement for empty inputs
+
+## The problem
+
+The [fuzzer's long runs](right-answers.md#a-million-at-a-time) left 3 to 5 timeouts in a million statements, and 21 scripts that repeat one.
+Four of those were already quick. Each of the other 17 was run while `gp_stat_query_nodes` was read, and set beside PostgreSQL's EXPLAIN ANALYZE.
+None was stuck. Each was forming the pairs of a join, on a skewed key or on none.
+
+| Why the result does not need those pairs | Seeds |
+| --- | --- |
+| An input of a join, or a join of two inputs, is empty | 1103006, 1105021, 1110074, 1209048, 1226045, 1308015, 1308047, 1327053, 1402004, 1503030, 1507007, 1511004, 1528021, 5005031 |
+| The planner chose the wrong cross product | 1506000 |
+| One side of an INTERSECT is empty | 1518047 |
+| A correlated subquery's join is empty for every outer row, by an equality that passes through a recursion | 1324010 |
+
+So the guess that WITH queries should be computed on demand covered only a few. In most, the huge join is simply the side that is built first.
+PostgreSQL is often just lucky in its order: it too tries one side first, and the fuzzer drops the statements in which that side is the huge one.
+
+## The options
+
+- **Compute WITH queries on demand, and look at a join's probe side before building.** That is PostgreSQL's way. It helps only when our order of joins
+  is as lucky as its own, and all sites would have to agree on each step, since [phases](execution-order.md) have one fixed order. Not built.
+- **Run both sides of every join at once, and cancel one when the other ends empty.** It doubles the memory that a plan holds, and undoes the argument
+  against deadlock. It also misses two tables without a match that the plan does not join to each other, as in 1308047. Not built.
+- **Ask separate small queries, and only when a statement proves slow.** This was built. It needs no change to the executor or to a format,
+  does not depend on the order of joins, and costs a quick statement one timer.
+
+## How it works
+
+`planner::emptiness` cuts the decorrelated plan into regions, in which every output row comes from one row of each part. It makes a `LIMIT 1` query for
+each part with its predicates, for each two parts that a predicate links, and for each filter and join. If one returns nothing, the region becomes an empty VALUES.
+
+`dispatch::probes` starts them once a statement has run for 2 s, and 5 µs more for each row that a segment scans. So a statement over a billion rows a segment
+is left alone for over an hour. They run one at a time on the statement's snapshot, are admitted like any query, and each gets a quarter of the time that has passed.
+The statement goes on meanwhile. It is started again only if a join can be dropped and its client has seen no row. There are at most three rounds.
+These constants were chosen by reasoning, and not tuned.
+
+A statement with a volatile function is never probed, and nothing that writes is run or dropped. A WITH query with a LIMIT, a window or a sum of floats may give
+other rows the next time, so it is not probed for one reader while another remains.
+
+It is a setting and not a rule. Seven of the 17 timeouts had every rule disabled, which is just when plans are worst. As a rule it would have been disabled with them.
+The fuzzer never turns it off. It forces the probes for a tenth of its statements instead, since few are slow enough to reach them.
+
+The wrong cross product had a cause of its own. A subquery that can fail waits for the joins beneath it, a cross join among them. The greedy search took the smallest
+cross product, and not the one that the subquery waited for, so the equality on the subquery's result was never a join's key. It now takes that one first.
+
+## Results
+
+RESULTS
+
+## What it does not do
+
+- A restart throws away the work done so far, even if the dropped join was not the slow one. Nothing tells the coordinator which join is slow.
+- Until the probes start, the needless join runs. These statements take seconds, where PostgreSQL takes milliseconds.
+- Probes do not appear in `gp_stat_queries`. The restart is logged, and counts as an attempt.
+- It was not measured with many long queries at once.
