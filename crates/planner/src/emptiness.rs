@@ -11,14 +11,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use expr::{AggregateFunction, Expr};
+use expr::{AggregateFunction, Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::Rules;
+use model::{Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
 use crate::Rewritten;
 use crate::rewrite::{contains, prune, writes};
-use crate::scalar::{ColumnSet, equal_means_same, ids, rejects_nulls, size, substitute};
+use crate::scalar::{ColumnSet, as_literal, equal_means_same, ids, rejects_nulls, size, substitute};
 
 /// A join of many tables has too many pairs to try.
 const MOST_PROBES: usize = 500;
@@ -94,7 +94,11 @@ impl Prober {
     }
 
     fn query_of(&self, probe: &Probe) -> Option<Logical> {
-        if self.emptied.iter().any(|emptied| probe.region.starts_with(emptied)) {
+        let is_gone = |emptied: &Address| {
+            probe.region.starts_with(emptied)
+                || probe.parts.iter().any(|part| part != emptied && part.starts_with(emptied))
+        };
+        if self.emptied.iter().any(is_gone) {
             return None;
         }
         let node = |address: &Address| node_at(&self.plan.root, address);
@@ -231,10 +235,45 @@ impl Finder<'_> {
             }
             _ => {
                 (0..node.inputs().len()).for_each(|position| self.search_region(input(position), false));
+                let arms = region.conjuncts.iter().filter_map(|conjunct| required_arm(node, conjunct));
+                region.parts.extend(arms.map(|arm| [&address[..], &arm].concat()));
                 region.parts.push(address);
             }
         }
     }
+}
+
+/// The way from an aggregate over a union to the one input of the union without which no group satisfies `conjunct`.
+/// INTERSECT and EXCEPT have this shape: they count a column that is NULL in one input and not in the other.
+fn required_arm(aggregate: &Logical, conjunct: &Expr) -> Option<Address> {
+    let Logical::Aggregate { input, aggregates, .. } = aggregate else { return None };
+    let counted_by = |count: &Expr| {
+        let (_, call) = aggregates.iter().find(|(column, _)| count.as_column() == Some(*column))?;
+        (call.function == AggregateFunction::Count && !call.distinct && call.filter.is_none()).then_some(&call.args[..])
+    };
+    let Expr::Compare(op, count, bound) = conjunct else { return None };
+    let [Expr::Column(counted)] = counted_by(count)? else { return None };
+    let needs_null = match op {
+        CompareOp::Gt if **bound == Expr::bigint(0) => false,
+        CompareOp::Lt if counted_by(bound)?.is_empty() => true,
+        _ => return None,
+    };
+
+    let mut way = vec![0];
+    let mut node = &**input;
+    while let Logical::Project { input, .. } = node {
+        way.push(0);
+        node = input;
+    }
+    let Logical::UnionAll { columns, inputs } = node else { return None };
+    let position = columns.iter().position(|column| column == counted)?;
+    let may_supply = |(arm, own): &(Logical, Vec<Column>)| {
+        let Logical::Project { exprs, .. } = arm else { return true };
+        let constant = exprs.iter().find(|(column, _)| *column == own[position]).and_then(|(_, expr)| as_literal(expr));
+        constant.is_none_or(|value| matches!(value, Value::Null) == needs_null)
+    };
+    way.push(inputs.iter().positions(may_supply).exactly_one().ok()?);
+    Some(way)
 }
 
 fn node_at<'a>(root: &'a Logical, address: &[usize]) -> &'a Logical {

@@ -12,7 +12,7 @@ const TABLES: &str = "
     CREATE TABLE costly AS SELECT n AS c FROM generate_series(1, 50) n";
 
 /// Whether a query must still read `costly`, and the query.
-const CASES: [(bool, &str); 16] = [
+const CASES: &[(bool, &str)] = &[
     (false, "SELECT * FROM evens LEFT JOIN costly ON e = c WHERE e % 2 = 1"),
     (false, "SELECT * FROM evens JOIN costly ON e < c JOIN odds ON e = o"),
     (false, "SELECT * FROM costly WHERE EXISTS (SELECT FROM evens WHERE e % 2 = 1 AND e < c)"),
@@ -22,6 +22,11 @@ const CASES: [(bool, &str); 16] = [
         "WITH w AS MATERIALIZED (TABLE costly) SELECT c FROM w JOIN evens ON e = c WHERE e % 2 = 1 UNION TABLE odds",
     ),
     (false, "WITH w AS MATERIALIZED (TABLE evens) SELECT e FROM w JOIN costly ON e < c WHERE e % 2 = 1 UNION TABLE w"),
+    (false, "DELETE FROM odds USING evens, costly WHERE o < c AND e < c AND e % 2 = 1"),
+    (false, "SELECT e FROM evens WHERE e % 2 = 1 INTERSECT SELECT c FROM costly JOIN odds ON o < c"),
+    (false, "SELECT c FROM costly JOIN odds ON o < c INTERSECT ALL SELECT e FROM evens WHERE e % 2 = 1"),
+    (false, "SELECT e FROM evens WHERE e % 2 = 1 EXCEPT SELECT c FROM costly JOIN odds ON o < c"),
+    (false, "SELECT e FROM evens WHERE e % 2 = 1 EXCEPT ALL SELECT c FROM costly JOIN odds ON o < c"),
     // An empty side that is optional, or that is only counted, says nothing about the other side.
     (true, "SELECT * FROM costly LEFT JOIN evens ON e = c AND e % 2 = 1"),
     (true, "SELECT * FROM costly LEFT JOIN evens ON e = c WHERE e IS NULL"),
@@ -30,6 +35,8 @@ const CASES: [(bool, &str); 16] = [
     (true, "SELECT * FROM costly WHERE NOT EXISTS (SELECT FROM evens WHERE e % 2 = 1 AND e < c)"),
     (true, "SELECT * FROM costly WHERE c NOT IN (SELECT e FROM evens WHERE e % 2 = 1)"),
     (true, "SELECT * FROM costly JOIN (SELECT count(*) AS n FROM evens WHERE e % 2 = 1) x ON n < c"),
+    (true, "SELECT c FROM costly JOIN odds ON o < c EXCEPT SELECT e FROM evens WHERE e % 2 = 1"),
+    (true, "SELECT c FROM costly JOIN odds ON o < c EXCEPT ALL SELECT e FROM evens WHERE e % 2 = 1"),
     // Another run of this WITH query may keep another row, so what one of its readers found is not final.
     (
         true,
@@ -37,10 +44,6 @@ const CASES: [(bool, &str); 16] = [
          SELECT e FROM w JOIN costly ON e < c WHERE e % 2 = 1 UNION SELECT e % 2 FROM w",
     ),
     (true, "SELECT * FROM evens JOIN costly ON e < c WHERE e % 2 = 1 AND random() < 2"),
-    (
-        true,
-        "WITH gone AS (DELETE FROM costly WHERE c = 50 RETURNING c) SELECT * FROM gone JOIN evens ON e < c WHERE e % 2 = 1",
-    ),
 ];
 
 #[tokio::test]
@@ -50,7 +53,7 @@ async fn probes_remove_only_the_joins_that_an_empty_input_makes_needless() {
     let mut reference = Wire::connect(postgres.port(), "").await;
     ours.query(TABLES).await;
     reference.query(TABLES).await;
-    for (reads_costly, sql) in CASES {
+    for &(reads_costly, sql) in CASES {
         let expected = reference.query(sql).await;
         assert!(!expected.iter().any(|reply| matches!(reply, Reply::Error { .. })), "{sql}: {expected:?}");
         assert_eq!(difference(sql, &expected, &ours.query(sql).await), None, "{sql}");

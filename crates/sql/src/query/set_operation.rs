@@ -93,12 +93,20 @@ impl Binder<'_> {
         let plan = self.distinct_rows(plan, fields.iter_mut().map(|field| &mut field.column), counts);
         let in_right = expr::call("-", vec![in_both.into(), in_left.into()])?;
         let in_left = Expr::Column(in_left);
+        // The planner can tell from these conjuncts that a side must have rows.
+        let mut conjuncts = vec![expr::compare(CompareOp::Gt, in_left.clone(), Expr::bigint(0))?];
         let copies = match operator {
-            SetOperator::Intersect => expr::call("least", vec![in_left, in_right])?,
-            _ if all => expr::call("-", vec![in_left, in_right])?,
+            SetOperator::Intersect => {
+                conjuncts.push(expr::compare(CompareOp::Lt, in_left.clone(), in_both.into())?);
+                expr::call("least", vec![in_left, in_right])?
+            }
+            _ if all => {
+                conjuncts.push(expr::compare(CompareOp::Gt, in_left.clone(), in_right.clone())?);
+                expr::call("-", vec![in_left, in_right])?
+            }
             _ => return Ok(Rows::new(plan.filter(only_left(in_left, in_right)?), fields)),
         };
-        let mut plan = plan.filter(expr::compare(CompareOp::Gt, copies.clone(), Expr::bigint(0))?);
+        let mut plan = plan.filter(Expr::all(conjuncts));
         if all {
             let column = self.columns.add("copy", Type::Int8);
             plan = self.plan_series(plan, Series::counting(column, copies))?;
