@@ -46,7 +46,14 @@ cross product, and not the one that the subquery waited for, so the equality on 
 
 ## Results
 
-RESULTS
+Each script was run with its own switches, in a development build on a machine that was heavily overloaded, so the times are rough.
+Before, each of the 17 had passed the fuzzer's 120 s, and was seen again to be far from done when it was stopped after 6 s.
+Now all give PostgreSQL's answer: 1506000 in 0.3 s, and the others in 3 to 12 s, most of it the wait before the probes.
+
+The first version left three besides 1506000. It dropped a predicate on a computed column, where it now substitutes the expression (1503030).
+It did not know that INTERSECT needs both sides, which the binder's filter on the two counts now shows (1518047). And it stopped at a recursion,
+where it now follows the columns that each round passes on unchanged (1324010). **Those three were added to fit these scripts**, so fresh seeds
+may well find another shape. A huge join whose result is merely small, or is cut short by a LIMIT above a sort, is still computed.
 
 ## What it does not do
 

@@ -186,3 +186,7 @@ A release build of `e886dbc` ran 110 rounds on each of 6 VMs of 8 cores, from se
 329,320 statements agreed, of which 271,979 were queries, and none gave other rows. The one finding was a timeout, in seed 5005031, which has not been looked into.
 One error of Ledgerline's alone was tolerated, and 137 statements depended on the order of evaluation or analysis. A second batch, from seed 5100000, was stopped
 within about a minute to free the machines, with no finding, and is not counted. The cap on a link's back-off (`eaae187`) came later and was not fuzzed.
+
+### The timeouts, looked into
+
+All 21 saved timeouts were classified and mended afterwards: see [probing for empty inputs](emptiness-probes.md).

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use expr::{AggregateFunction, Column, CompareOp, Expr};
+use expr::{AggregateFunction, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -153,6 +153,14 @@ struct Region {
     conjuncts: Vec<Expr>,
 }
 
+impl Region {
+    /// Spells the conjuncts in the columns of the node beneath.
+    fn substitute(&mut self, definitions: &[(Column, Expr)]) {
+        let spelled_out = self.conjuncts.drain(..).map(|conjunct| substitute(conjunct, definitions));
+        self.conjuncts = spelled_out.filter(|conjunct| size(conjunct) <= LARGEST_CONJUNCT).collect();
+    }
+}
+
 struct Finder<'a> {
     root: &'a Logical,
     probes: Vec<Probe>,
@@ -199,9 +207,17 @@ impl Finder<'_> {
                 region.inner_nodes.push(address);
             }
             Logical::Project { exprs, .. } => {
-                let spelled_out = region.conjuncts.drain(..).map(|conjunct| substitute(conjunct, exprs));
-                region.conjuncts = spelled_out.filter(|conjunct| size(conjunct) <= LARGEST_CONJUNCT).collect();
+                region.substitute(exprs);
                 self.collect(input(0), region);
+            }
+            Logical::Recursive { .. }
+                if let carried = carried_columns(node)
+                    && !carried.is_empty() =>
+            {
+                region.substitute(&carried);
+                self.collect(input(0), region);
+                self.search_region(input(1), false);
+                region.inner_nodes.push(address);
             }
             Logical::Sort { .. } | Logical::Window { .. } | Logical::Series { .. } => self.collect(input(0), region),
             Logical::Limit { offset: 0, limit: None | Some(1..), .. } => self.collect(input(0), region),
@@ -274,6 +290,34 @@ fn required_arm(aggregate: &Logical, conjunct: &Expr) -> Option<Address> {
     };
     way.push(inputs.iter().positions(may_supply).exactly_one().ok()?);
     Some(way)
+}
+
+/// The columns of a recursion that every round passes on unchanged, each with the seed's column that it starts as.
+/// If there is one, every row of the recursion descends from one row of the seed.
+fn carried_columns(recursion: &Logical) -> Vec<(Column, Expr)> {
+    let Logical::Recursive { cte, columns, seed, step, .. } = recursion else { return Vec::new() };
+    let mut scans = 0;
+    step.0.visit(&mut |node| scans += usize::from(matches!(node, Logical::CteScan { cte: read, .. } if read == cte)));
+    itertools::izip!(columns, &seed.1, &step.1)
+        .filter(|(own, _, next)| scans == 1 && source_of(&step.0, **next) == Some((*cte, own.id)))
+        .map(|(own, first, _)| (*own, (*first).into()))
+        .collect()
+}
+
+/// The WITH query, and the column of it, that `column` repeats in every row of `node`.
+fn source_of(node: &Logical, column: Column) -> Option<(CteId, ColumnId)> {
+    match node {
+        Logical::CteScan { cte, columns } => Some((*cte, columns.iter().find(|(own, _)| *own == column)?.1)),
+        Logical::Project { input, exprs } => {
+            source_of(input, exprs.iter().find(|(own, _)| *own == column)?.1.as_column()?)
+        }
+        Logical::Filter { input, .. } => source_of(input, column),
+        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
+            source_of(left, column).or_else(|| source_of(right, column))
+        }
+        Logical::Join { kind, left, .. } if *kind != JoinKind::Full => source_of(left, column),
+        _ => None,
+    }
 }
 
 fn node_at<'a>(root: &'a Logical, address: &[usize]) -> &'a Logical {

@@ -27,6 +27,17 @@ const CASES: &[(bool, &str)] = &[
     (false, "SELECT c FROM costly JOIN odds ON o < c INTERSECT ALL SELECT e FROM evens WHERE e % 2 = 1"),
     (false, "SELECT e FROM evens WHERE e % 2 = 1 EXCEPT SELECT c FROM costly JOIN odds ON o < c"),
     (false, "SELECT e FROM evens WHERE e % 2 = 1 EXCEPT ALL SELECT c FROM costly JOIN odds ON o < c"),
+    (
+        false,
+        "WITH RECURSIVE r (e, n) AS (SELECT e, 1 FROM evens UNION ALL SELECT e, n + 1 FROM r JOIN costly ON n = c)
+         SELECT * FROM r JOIN odds ON e = o",
+    ),
+    // No row of the seed matches, but later rounds change the key.
+    (
+        true,
+        "WITH RECURSIVE r (e, n) AS (SELECT e, e FROM evens UNION ALL SELECT e, n + 1 FROM r JOIN costly ON n = c)
+         SELECT * FROM r JOIN odds ON n = o",
+    ),
     // An empty side that is optional, or that is only counted, says nothing about the other side.
     (true, "SELECT * FROM costly LEFT JOIN evens ON e = c AND e % 2 = 1"),
     (true, "SELECT * FROM costly LEFT JOIN evens ON e = c WHERE e IS NULL"),
