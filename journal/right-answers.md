@@ -217,3 +217,7 @@ My first fallback for `two_valued_in` read NULL as true. The fuzzer found that i
 
 The new switches also showed an old **wrong answer**. A domain held one of several equal values, so a subquery that printed an outer `0.00` could give `0`,
 and one that added `1 day` could add `24 hours`. The text of such a column is now part of the domain; see `equal_outer_values.sql`.
+
+## The timeouts, looked into
+
+All 21 saved timeouts were classified and mended afterwards: see [probing for empty inputs](emptiness-probes.md).
