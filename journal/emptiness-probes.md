@@ -31,9 +31,14 @@ PostgreSQL is often just lucky in its order: it too tries one side first, and th
 each part with its predicates, for each two parts that a predicate links, and for each filter and join. If one returns nothing, the region becomes an empty VALUES.
 
 `dispatch::probes` starts them once a statement has run for 2 s, and 5 µs more for each row that a segment scans. So a statement over a billion rows a segment
-is left alone for over an hour. They run one at a time on the statement's snapshot, are admitted like any query, and each gets a quarter of the time that has passed.
+is left alone for over an hour. They run one at a time on the statement's snapshot, and each gets a quarter of the time that has passed.
 The statement goes on meanwhile. It is started again only if a join can be dropped and its client has seen no row. There are at most three rounds.
 These constants were chosen by reasoning, and not tuned.
+
+At first probes were admitted like any query. A review found two faults in that, by reading. A probe that needed memory held by its own statement
+stood at the head of the queue for its whole budget, and no long query could pass it. And on a busy cluster, where every statement is slow, each would have
+run a probe beside itself. Now the cluster runs one probe at a time, which starts only when no query can, and takes no place in a class.
+A query can still wait for the memory of that one probe.
 
 A statement with a volatile function is never probed, and nothing that writes is run or dropped. A WITH query with a LIMIT, a window or a sum of floats may give
 other rows the next time, so it is not probed for one reader while another remains.

@@ -17,6 +17,9 @@
 //!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
 //! wait with it.
+//!
+//! A *probe* is a query that runs beside a slow one, in the hope of shortening it. It only takes memory that is free when
+//! nobody else can start. It has no place in the order of arrival or in a class, so no query waits for its turn behind one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,6 +49,8 @@ pub struct Demand {
     pub is_load: bool,
     /// Whether another transaction is waiting for a lock that this query's transaction holds.
     pub blocks_others: bool,
+    /// Whether it is a probe, which may be waiting for memory that its own statement holds.
+    pub is_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,14 +96,18 @@ impl<T> Queue<T> {
     /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
         let first_in = |lane: Lane| {
-            let mut due =
-                self.waiting.iter().filter(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now));
+            let mut due = self
+                .waiting
+                .iter()
+                .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, now));
             let first = due.next()?;
             let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
             Some(near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first))
         };
         let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
-        let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
+        let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe);
+        let (&place, _) =
+            firsts.into_iter().flatten().chain(probes).find(|(_, (demand, _))| self.has_memory(demand))?;
         let (demand, waiter) = self.waiting.remove(&place)?;
         self.running.insert(place, (demand, now));
         assert!(
@@ -125,7 +134,9 @@ impl<T> Queue<T> {
             }
             Lane::Long => {
                 let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
-                let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
+                let peers = self
+                    .running_in(Lane::Long)
+                    .filter(|running| !running.0.is_probe && class_now(running) == class(demand.work));
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || peers.count() < RUNNING_IN_A_CLASS)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
@@ -215,7 +226,7 @@ impl Admission {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.queue.lock().waiting.is_empty()
+        self.queue.lock().waiting.values().any(|(demand, _)| !demand.is_probe)
     }
 
     fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
@@ -244,6 +255,7 @@ mod tests {
             work: Duration::from_millis(work_ms),
             is_load: false,
             blocks_others: false,
+            is_probe: false,
         }
     }
 
@@ -313,6 +325,22 @@ mod tests {
         let mut queue = queue_of(&[(demand(10, 1), "lookup"); 10]);
         queue.join(Demand { blocks_others: true, ..demand(10, 1) }, "update");
         assert_eq!(started(&mut queue, Instant::now()), ["update", "lookup"]);
+    }
+
+    #[test]
+    fn a_probe_that_waits_for_its_own_statements_memory_holds_nobody_up() {
+        let probe = Demand { is_probe: true, ..demand(50, 1000) };
+        let mut queue = queue_of(&[(demand(50, 1000), "slow"), (probe, "probe"), (demand(10, 1000), "later")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["slow", "later"]);
+    }
+
+    #[test]
+    fn a_probe_starts_last_and_takes_no_place_in_a_class() {
+        let probe = Demand { is_probe: true, ..demand(1, 1000) };
+        let mut queue = queue_of(&[(probe, "probe"), (demand(1, 1000), "slow")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["slow", "probe"]);
+        (0..RUNNING_IN_A_CLASS).for_each(|_| _ = queue.join(demand(1, 1000), "later"));
+        assert_eq!(started(&mut queue, Instant::now()), ["later"; RUNNING_IN_A_CLASS - 1]);
     }
 
     #[test]

@@ -46,6 +46,7 @@ pub(crate) struct Attempt<'a> {
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
     pub is_load: bool,
+    pub is_probe: bool,
     /// Whether an earlier attempt was refused memory.
     pub is_memory_retry: bool,
 }
@@ -134,7 +135,13 @@ impl Attempt<'_> {
             return Ok(None);
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
-        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: self.view.blocks_others() };
+        let demand = Demand {
+            memory,
+            work,
+            is_load: self.is_load,
+            blocks_others: self.view.blocks_others(),
+            is_probe: self.is_probe,
+        };
         self.view.leader.admit(demand).await.map(Some)
     }
 

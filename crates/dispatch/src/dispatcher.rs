@@ -25,6 +25,8 @@ pub struct Dispatcher {
     /// Where segments send this coordinator their rows.
     pub(crate) address: Address,
     pub(crate) plan_queue: PlanQueue,
+    /// Lets one probe of a slow query run at a time.
+    pub(crate) probe_turns: tokio::sync::Semaphore,
 }
 
 impl Dispatcher {
@@ -38,6 +40,7 @@ impl Dispatcher {
             network,
             address,
             plan_queue: PlanQueue::new(),
+            probe_turns: tokio::sync::Semaphore::new(1),
         }
     }
 }

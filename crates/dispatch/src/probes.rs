@@ -5,13 +5,19 @@
 //! try them all, each for a short time. The query goes on meanwhile, and is started again only if a join can be dropped.
 //!
 //! Invariant: a probe reads the query's own snapshot and writes nothing. One that fails or runs out of time shows nothing.
+//!
+//! On a busy cluster every query is slow, and probes would only make that worse. So the slow queries take turns, and
+//! the whole cluster runs one of their probes at a time.
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use memory::Reservation;
 use model::Result;
 use planner::{Prober, Rewritten};
+use tokio::sync::Semaphore;
 
+use crate::attempt::Attempt;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
 use crate::status::QueryRecord;
@@ -51,7 +57,8 @@ impl Dispatch {
             if delivery.has_begun() {
                 return None;
             }
-            let round = self.probe_round(options, current, due / BUDGET_DIVISOR).await.ok()?;
+            let turns = Some(&self.dispatcher.probe_turns);
+            let round = self.probe_round(options, current, due / BUDGET_DIVISOR, turns).await.ok()?;
             if round.smaller.is_some() || !round.ran_out_of_time {
                 return round.smaller.filter(|_| !delivery.has_begun());
             }
@@ -62,7 +69,7 @@ impl Dispatch {
 
     /// Probes a query before it starts, as `ledgerline.force_probes` asks.
     pub(crate) async fn probe_at_once(&self, options: planner::Options) -> Option<SmallerPlan> {
-        self.probe_round(options, None, LEAST_PATIENCE / BUDGET_DIVISOR).await.ok()?.smaller
+        self.probe_round(options, None, LEAST_PATIENCE / BUDGET_DIVISOR, None).await.ok()?.smaller
     }
 
     fn running_time(&self) -> Duration {
@@ -81,11 +88,13 @@ impl Dispatch {
         PATIENCE_PER_ROW.mul_f64(rows / f64::from(self.view.leader.segments()))
     }
 
+    /// Gives each probe `budget`, which does not count its wait for one of the `turns`.
     async fn probe_round(
         &self,
         options: planner::Options,
         current: Option<&Rewritten>,
         budget: Duration,
+        turns: Option<&Semaphore>,
     ) -> Result<Round> {
         let rules = &self.context.rules;
         self.prepare_system_functions().await?;
@@ -96,6 +105,7 @@ impl Dispatch {
         let (mut prober, prober_memory) = self.run_planner(|| rewritten().map(Prober::new)).await?;
         let mut ran_out_of_time = false;
         while let (Some((probe, query)), _memory) = self.run_planner(|| Ok(prober.next_probe(rules))).await? {
+            let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
             match tokio::time::timeout(budget, self.is_empty(options, &query)).await {
                 Ok(Ok(true)) => prober.note_empty(probe),
                 Ok(Ok(false) | Err(_)) => {}
@@ -109,11 +119,12 @@ impl Dispatch {
         Ok(Round { smaller: smaller.map(|plan| (plan, prober_memory)), ran_out_of_time })
     }
 
-    /// Runs a probe. It is admitted like any query, under an id of its own.
+    /// Runs a probe. It has an id of its own, and is admitted after every query that can start.
     async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
         let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
         let (planned, _plan_memory) = self.plan_from(options, Some(query)).await?;
-        let finished = self.attempt_of(&record, &Delivery::Keep, false).run(planned, None).await?;
+        let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, false) };
+        let finished = attempt.run(planned, None).await?;
         Ok(finished.spool.rows_pushed() == 0)
     }
 }

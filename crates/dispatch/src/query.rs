@@ -241,6 +241,7 @@ impl Dispatch {
             record,
             delivery,
             is_load: copy_files::load_of(&self.query).is_some(),
+            is_probe: false,
             is_memory_retry,
         }
     }
