@@ -43,8 +43,8 @@ A query can still wait for the memory of that one probe.
 A statement with a volatile function is never probed, and nothing that writes is run or dropped. A WITH query with a LIMIT, a window or a sum of floats may give
 other rows the next time, so it is not probed for one reader while another remains.
 
-It is a setting and not a rule. Seven of the 17 timeouts had every rule disabled, which is just when plans are worst. As a rule it would have been disabled with them.
-The fuzzer never turns it off. It forces the probes for a tenth of its statements instead, since few are slow enough to reach them.
+Its switch is the rule `emptiness_probes`, the only rule that the fuzzer never disables. Seven of the 17 timeouts had every rule disabled,
+which is just when plans are worst, and they would time out again without it. The fuzzer forces the probes for a tenth of its statements instead, since few are slow enough to reach them.
 
 The wrong cross product had a cause of its own. A subquery that can fail waits for the joins beneath it, a cross join among them. The greedy search took the smallest
 cross product, and not the one that the subquery waited for, so the equality on the subquery's result was never a join's key. It now takes that one first.
@@ -65,4 +65,5 @@ may well find another shape. A huge join whose result is merely small, or is cut
 - A restart throws away the work done so far, even if the dropped join was not the slow one. Nothing tells the coordinator which join is slow.
 - Until the probes start, the needless join runs. These statements take seconds, where PostgreSQL takes milliseconds.
 - Probes do not appear in `gp_stat_queries`. The restart is logged, and counts as an attempt.
+- EXPLAIN (ANALYZE, RULES) also lists the rules that planned a statement's probes.
 - It was not measured with many long queries at once.

@@ -19,9 +19,9 @@ use expr::Expr;
 use memory::{Account, Reservation};
 use model::catalog::Table;
 use model::statistics::TableStatistics;
-use model::{Result, Retry, SegmentId, SqlError, SqlState};
+use model::{Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{Logical, Query};
-use planner::{Planned, Probing, Rewritten};
+use planner::{Planned, Rewritten};
 use tokio::time::Instant;
 
 use crate::attempt::{Attempt, ClientData, Finished};
@@ -206,8 +206,10 @@ impl Dispatch {
         is_memory_retry: bool,
     ) -> Result<Finished> {
         // A client's data cannot be asked for twice.
-        let probing = if copy_files::load_of(&self.query).is_some() { Probing::Never } else { options.probing };
-        let mut smaller = if probing == Probing::Always { Box::pin(self.probe_at_once(options)).await } else { None };
+        let may_probe =
+            copy_files::load_of(&self.query).is_none() && self.context.rules.is_enabled(Rule::EmptinessProbes);
+        let mut smaller =
+            if may_probe && options.force_probes { Box::pin(self.probe_at_once(options)).await } else { None };
         loop {
             let current = smaller.as_ref().map(|(plan, _)| plan);
             let run = async {
@@ -218,7 +220,7 @@ impl Dispatch {
             let found = tokio::select! {
                 biased;
                 outcome = run => return outcome,
-                Some(found) = probes, if probing != Probing::Never => found,
+                Some(found) = probes, if may_probe => found,
             };
             assert!(!delivery.has_begun(), "a query is never restarted once its client has seen a row");
             self.record.retry(&"an input of one of its joins is empty");

@@ -90,6 +90,8 @@ pub enum Rule {
     ValuesFolding,
     /// Drops a join that changes no rows and whose columns nothing uses.
     JoinElimination,
+    /// Runs a slow statement again without the joins that small queries beside it show to have an empty input.
+    EmptinessProbes,
 
     // Planning of joins, in `planner::join`.
     /// Orders three or more relations by dynamic programming, instead of greedily.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use expr::{AggregateFunction, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
-use model::{Rules, Value};
+use model::{Rule, Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
 use crate::Rewritten;
@@ -90,7 +90,7 @@ impl Prober {
         }
         // This also drops each WITH query that has lost all of its readers.
         prune(&mut self.plan.root, ids(&self.plan.outputs), rules);
-        (joins_in(&self.plan.root) < self.joins_at_first).then_some(self.plan)
+        (joins_in(&self.plan.root) < self.joins_at_first && rules.try_fire(Rule::EmptinessProbes)).then_some(self.plan)
     }
 
     fn query_of(&self, probe: &Probe) -> Option<Logical> {

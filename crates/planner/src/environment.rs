@@ -47,15 +47,6 @@ pub struct Options {
     pub exaggeration: u32,
     /// See [`Grid`]. At 1 nothing is relayed.
     pub grid_width: Option<u16>,
-    pub probing: Probing,
-}
-
-/// When to look for the empty parts of a statement: see [`crate::Prober`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Probing {
-    Never,
-    #[default]
-    WhenSlow,
-    /// Also before it starts.
-    Always,
+    /// Looks for a statement's empty parts before it starts, and not only once it is slow: see [`crate::Prober`].
+    pub force_probes: bool,
 }

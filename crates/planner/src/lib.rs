@@ -47,7 +47,7 @@ use plan::physical::Plan;
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
-pub use environment::{Environment, Options, Probing};
+pub use environment::{Environment, Options};
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
 

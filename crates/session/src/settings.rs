@@ -106,7 +106,6 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.disabled_rules", "", Kind::Rules),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
-    setting("ledgerline.emptiness_probes", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
@@ -300,11 +299,7 @@ impl Settings {
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
-            probing: match (self.is_on("ledgerline.emptiness_probes"), self.is_on("ledgerline.force_probes")) {
-                (false, _) => planner::Probing::Never,
-                (true, false) => planner::Probing::WhenSlow,
-                (true, true) => planner::Probing::Always,
-            },
+            force_probes: self.is_on("ledgerline.force_probes"),
         }
     }
 

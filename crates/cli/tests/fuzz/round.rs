@@ -492,9 +492,12 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
 }
 
 /// Mostly none or a few, since a rule is tested only while it is enabled, and often only after others have fired.
+///
+/// The probes stay on, since a plan without other rules needs them most. They leave a quick statement alone unless they
+/// are forced, so `ledgerline.force_probes` is the switch that is varied for them.
 fn disabled_rules(dice: &Dice) -> RuleSet {
     let percent = dice.pick(&[0, 0, 0, 3, 3, 3, 10, 10, 10, 25, 50, 100]);
-    Rule::ALL.iter().copied().filter(|_| dice.chance(percent)).collect()
+    Rule::ALL.iter().copied().filter(|rule| *rule != Rule::EmptinessProbes && dice.chance(percent)).collect()
 }
 
 /// Whether an error is about PostgreSQL's own limits: time, resources, missing features or a bug.

@@ -164,6 +164,12 @@ SELECT x + 1 FROM (VALUES (1), (2)) v (x);
 SELECT a FROM tiny LEFT JOIN (SELECT DISTINCT grp FROM dim) d ON a = grp;
 -- does not fire: join_elimination
 SELECT a FROM tiny LEFT JOIN dim ON a = grp;
+SET ledgerline.force_probes = on;
+-- fires: emptiness_probes
+SELECT a, name FROM tiny JOIN dim ON a < low WHERE low % 2 = 1;
+SET ledgerline.force_probes = on;
+-- does not fire: emptiness_probes
+SELECT a, name FROM tiny LEFT JOIN dim ON a < low AND low % 2 = 1;
 
 -- Planning of joins.
 

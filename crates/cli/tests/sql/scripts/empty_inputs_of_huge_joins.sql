@@ -1,5 +1,6 @@
 -- The fuzzer found these shapes. Joining `big` to itself on `k` makes 10 billion rows, and no result needs any of them.
 SET statement_timeout = '60s';
+SET ledgerline.disabled_rules = '';
 CREATE TABLE big (id int, k int, v int) DISTRIBUTED BY (id);
 INSERT INTO big SELECT n, 1, n % 10 * 2 FROM generate_series(1, 100000) n;
 CREATE TABLE small (id int, v int) DISTRIBUTED BY (id);
@@ -27,6 +28,7 @@ UNION ALL
 SELECT s.id + 2, big.v FROM small s JOIN big ON s.v = big.id WHERE s.v % 2 = 0;
 COMMIT;
 SELECT * FROM small ORDER BY id;
+RESET ledgerline.disabled_rules;
 
 -- Nothing is empty here. But the subquery can fail, so it waits for the cross join, and only then can `far` be joined by a key.
 -- The planner used to cross `few` with `far` first, as the smaller product, and so formed 4 billion rows.
