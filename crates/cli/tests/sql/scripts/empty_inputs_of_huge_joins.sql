@@ -37,3 +37,18 @@ INSERT INTO few VALUES (1), (2);
 SELECT count(*) FROM (
     SELECT (SELECT count(*) FROM small WHERE small.id = near.id / near.k) AS matches FROM big near CROSS JOIN few
 ) counted JOIN (SELECT * FROM big WHERE id <= 20000) far ON matches = far.id;
+
+-- No row moves here, so all segments but one have finished writing when the statement is run again. They must not write twice.
+SET ledgerline.disabled_rules = '';
+CREATE TABLE skewed (id int, k int, v int) DISTRIBUTED BY (k);
+INSERT INTO skewed SELECT * FROM big;
+CREATE TABLE spread (k int, n int) DISTRIBUTED BY (k);
+INSERT INTO spread SELECT n, 0 FROM generate_series(1, 30) n;
+ANALYZE skewed;
+CREATE VIEW spread_keys AS
+SELECT k, top FROM (SELECT * FROM skewed WHERE v % 2 <> 0) s
+LEFT JOIN (SELECT k, max(a.id # b.id) AS top FROM skewed a JOIN skewed b USING (k) GROUP BY k) pairs USING (k)
+UNION ALL
+SELECT k, n FROM spread;
+INSERT INTO spread SELECT * FROM spread_keys;
+SELECT count(*), sum(n) FROM spread;
