@@ -18,6 +18,7 @@ use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
+use super::gate::rows_that_ask;
 use super::marks::is_never_null;
 use super::reuse::Kept;
 use super::{
@@ -199,6 +200,15 @@ impl Decorrelator<'_> {
             Logical::Join { .. } => return self.push_through_join(plan, domain),
             Logical::Aggregate { .. } => return self.push_through_aggregate(plan, domain),
             Logical::GroupingSets { .. } => return self.push_through_grouping_sets(plan, domain),
+            Logical::Filter { input, predicate }
+                if domain.outer.is_exact
+                    && !domain.reaches(input)
+                    && let Some(asking) = rows_that_ask(input, predicate, domain.outer) =>
+            {
+                let (values, carried) = self.values_of(domain)?;
+                **input = self.gated(values, &asking)?.join(JoinKind::Inner, input.take(), Expr::TRUE);
+                carried
+            }
             Logical::Filter { input, .. } | Logical::Series { input, .. } | Logical::With { body: input, .. } => {
                 self.push_into(input, domain)?
             }

@@ -4,14 +4,19 @@
 //! value are computed once, whatever the domain holds. So beneath each node that can fail, rows pass a *gate*: a semi
 //! join without a condition to the domain, which lets all of them through or none. It is PostgreSQL's one-time filter.
 //!
+//! The domain may need a gate too. In `inner.k = 10 / outer.x`, the division becomes a join's key, and is computed for
+//! the whole domain. PostgreSQL computes it for each inner row, and so never if there is none. See [`rows_that_ask`].
+//!
 //! Invariant: no later rewrite moves an expression that can fail beneath a gate. See [`is_gate`].
 
 use expr::{CompareOp, Expr};
 use model::Result;
 use plan::logical::{JoinKind, Logical};
 
-use super::Decorrelator;
+use super::reuse::can_be_copied;
+use super::{Decorrelator, Outer};
 use crate::scalar::ids;
+use crate::subquery_joins::is_gate;
 
 /// Whether some row could make this node raise an error.
 pub(super) fn node_can_fail(node: &Logical) -> bool {
@@ -76,9 +81,41 @@ impl Decorrelator<'_> {
         Ok(())
     }
 
-    fn gated(&mut self, plan: Logical, domain: &Logical) -> Result<Logical> {
+    pub(super) fn gated(&mut self, plan: Logical, domain: &Logical) -> Result<Logical> {
         let any_row = Logical::Limit { input: Box::new(self.copy(domain)?.0), offset: 0, limit: Some(1) };
         Ok(plan.join(JoinKind::Semi, any_row, Expr::TRUE))
+    }
+}
+
+/// A plan that has a row whenever a filter on `input` would evaluate a part of `predicate` that uses only outer values
+/// and can fail. `None` if there is no such part, or if reading `input` again could fail or give other rows.
+pub(super) fn rows_that_ask(input: &Logical, predicate: &Expr, outer: &Outer) -> Option<Logical> {
+    let inner = ids(&input.outputs());
+    let mut fails_by_outer_values = false;
+    predicate.visit(&mut |part| {
+        fails_by_outer_values |= outer.is_used_by(part) && part.columns().is_disjoint(&inner) && part.can_fail();
+    });
+    if !fails_by_outer_values {
+        return None;
+    }
+    let mut conjuncts = predicate.clone().into_conjuncts();
+    conjuncts.retain(|conjunct| !outer.is_used_by(conjunct) && !conjunct.can_fail());
+    let mut rows = input.clone().filter(Expr::all(conjuncts));
+    remove_gates(&mut rows);
+    (can_be_copied(&rows) && !can_fail(&rows)).then_some(rows)
+}
+
+/// Removes the gates beneath filters, projections and inner joins, which can only add rows.
+fn remove_gates(node: &mut Logical) {
+    match node {
+        Logical::Join { kind, left, condition, .. } if is_gate(kind, condition) => {
+            *node = left.take();
+            remove_gates(node);
+        }
+        Logical::Filter { .. } | Logical::Project { .. } | Logical::Join { kind: JoinKind::Inner, .. } => {
+            node.inputs_mut().into_iter().for_each(remove_gates);
+        }
+        _ => {}
     }
 }
 

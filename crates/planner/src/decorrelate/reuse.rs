@@ -34,7 +34,7 @@ impl Kept {
     }
 }
 
-fn can_be_copied(plan: &Logical) -> bool {
+pub(super) fn can_be_copied(plan: &Logical) -> bool {
     let mut nodes = 0;
     let mut repeats = !plan.is_volatile();
     plan.visit(&mut |node| {
