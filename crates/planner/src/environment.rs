@@ -47,4 +47,6 @@ pub struct Options {
     pub exaggeration: u32,
     /// See [`Grid`]. At 1 nothing is relayed.
     pub grid_width: Option<u16>,
+    /// Looks for a statement's empty parts before it starts, and not only once it is slow: see [`crate::Prober`].
+    pub force_probes: bool,
 }

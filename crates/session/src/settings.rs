@@ -109,6 +109,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
+    setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
@@ -298,6 +299,7 @@ impl Settings {
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
+            force_probes: self.is_on("ledgerline.force_probes"),
         }
     }
 

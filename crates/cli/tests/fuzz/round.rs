@@ -19,6 +19,8 @@ use crate::tally::{OVER_38_DIGITS, Tally, UNNEEDED_OVERFLOW};
 
 pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
+/// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
+const STATEMENTS_PER_PROBING: usize = 100;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -122,6 +124,7 @@ impl Round {
             if number % STATEMENTS_PER_SETTINGS == 0 {
                 round.disabled = disabled_rules(&dice);
                 switches = settings(&dice, round.disabled);
+                switches += &format!("; SET ledgerline.force_probes = {}", number % STATEMENTS_PER_PROBING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }
@@ -489,9 +492,12 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
 }
 
 /// Mostly none or a few, since a rule is tested only while it is enabled, and often only after others have fired.
+///
+/// The probes stay on, since a plan without other rules needs them most. They leave a quick statement alone unless they
+/// are forced, so `ledgerline.force_probes` is the switch that is varied for them.
 fn disabled_rules(dice: &Dice) -> RuleSet {
     let percent = dice.pick(&[0, 0, 0, 3, 3, 3, 10, 10, 10, 25, 50, 100]);
-    Rule::ALL.iter().copied().filter(|_| dice.chance(percent)).collect()
+    Rule::ALL.iter().copied().filter(|rule| *rule != Rule::EmptinessProbes && dice.chance(percent)).collect()
 }
 
 /// Whether an error is about PostgreSQL's own limits: time, resources, missing features or a bug.
