@@ -170,3 +170,20 @@ Release 0.1 blamed 27 statements that PostgreSQL answers, apart from those with 
 - **HAVING without keys or aggregates** does not run its input. The binder drops it, and not a rule, because switching a rule off must not bring an error back.
 - **Writing to a catalog, a view that reads itself, and a late RESET of the transaction's mode** are 0A000. PostgreSQL 15 allows each, so our errors had blamed the statement for our own limit.
 - **Not mended.** A cursor computes rows ahead, so its first FETCH may report the error of a later row. Failing one row at a time would not help, since segments deliver rows in no fixed order.
+
+## The tests of other databases
+
+We also ran the SQL of Materialize (with CockroachDB's logic tests), DuckDB, RisingWave, DataFusion, SQLite and Calcite through the same runner: about 94,000 statements, of which about
+half gave rows or a tag on both servers. They were turned into plain SQL by rough text substitution, with large series cut to 3,000 rows. That conversion is not kept. Only wrong rows,
+internal errors and hangs were followed up.
+
+- **A correlated recursion whose step reads its round in a subquery** failed with XX000 in one DuckDB test, and simpler forms of it gave wrong rows. The equality with the domain was added
+  to the condition of the subquery's join, but that condition is a guard, so the subquery saw the rounds of all outer rows. The equality is now a filter on the round's scan,
+  and is decorrelated like any other.
+- **A filter above EXCEPT** that tells `1.0` from `1.00` sank beneath the grouping, and removed the row that should have cancelled the other. PostgreSQL does not push into EXCEPT, but does push such
+  a filter beneath GROUP BY and windows. We could have marked the groupings that stand for set operations. We hold the filter back at all of them, because a rule must not change an answer.
+  The cost is that only plain comparisons of a float, interval or unconstrained `numeric` key still sink.
+- **`||` on an `int2vector`** gave an array that starts at 1. It is now refused, as it already was after a cast.
+
+The other different rows were ties, choices among equal values, oids, the version, and PostgreSQL's own overflows. Two are left: `format_type` with a negative scale, and
+`interval '1.999999999999999999 days'`, which is `2 days` here and the equal `1 day 24:00:00` there.

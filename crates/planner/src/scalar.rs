@@ -96,3 +96,10 @@ pub fn rejects_nulls(predicate: &Expr, columns: &ColumnSet) -> bool {
 pub fn equal_means_same(ty: Type) -> bool {
     !matches!(ty, Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
 }
+
+/// Whether an expression might differ for two equal values of a column, as `x::text` does. A comparison cannot.
+pub fn tells_equals_apart(expr: &Expr, column: Column) -> bool {
+    let compares = matches!(expr, Expr::Compare(..) | Expr::InList(..) | Expr::IsNull(_));
+    let tells = |child: &Expr| !(compares && child.as_column().is_some()) && tells_equals_apart(child, column);
+    !equal_means_same(column.ty) && (expr.as_column() == Some(column) || expr.children().into_iter().any(tells))
+}

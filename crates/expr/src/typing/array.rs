@@ -59,11 +59,12 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
     }
     let element = common_type(name, &elements).map_err(|_| mismatch())?;
     let convert = |(position, arg): (usize, Expr)| match overload.parameter(position) {
-        ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
-        // The result would have to start at 0 too, so this cast refuses all but an empty array.
-        ANY_ARRAY if matches!(arg.ty(), Type::ZeroBasedArray(_)) && overload.keeps_lower_bound => {
-            coerce(arg, array_type(element)?, Coercion::Implicit)
+        // The result would have to start at 0 too, so the second cast refuses all but an empty array.
+        ANY_ARRAY if arg.ty().lower_bound() == 0 && overload.keeps_lower_bound => {
+            let array = array_type(element)?;
+            coerce(coerce(arg, array, Coercion::Explicit)?, array, Coercion::Implicit)
         }
+        ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
         ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),
         _ => Ok(arg),
     };

@@ -253,9 +253,10 @@ impl Decorrelator<'_> {
         };
         let is_full = *kind == JoinKind::Full;
         let mut merged = Vec::new();
-        let carried = if has_subquery && !contains(right, &|node| domain.is_round(node)) {
+        let carried = if has_subquery {
             let carried = self.push_into(left, domain)?;
             right.visit_mut(&mut |node| domain.bind(node, &carried));
+            self.correlate_rounds(right, domain, &carried)?;
             carried
         } else if !is_full && !domain.reaches(right) {
             self.push_into(left, domain)?
@@ -275,6 +276,18 @@ impl Decorrelator<'_> {
         domain.bind(&mut plan, &carried);
         let carried = if is_full { merged.iter().map(|(column, _)| *column).collect() } else { carried };
         Ok((plan.extend(merged), carried))
+    }
+
+    /// A recursion's round holds the rows of every value of the domain. An inner subquery that reads the round must
+    /// see only those of the value in the row that it is joined to.
+    fn correlate_rounds(&mut self, plan: &mut Logical, domain: &mut Domain, carried: &[Column]) -> Result<()> {
+        if !domain.is_round(plan) {
+            return plan.inputs_mut().into_iter().try_for_each(|input| self.correlate_rounds(input, domain, carried));
+        }
+        let outputs = plan.outputs();
+        let in_round = self.push_into(plan, domain)?;
+        *plan = plan.take().filter(Expr::all(domain.same_value(carried, &in_round))).keep(outputs);
+        Ok(())
     }
 
     fn push_through_aggregate(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {

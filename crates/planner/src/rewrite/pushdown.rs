@@ -12,7 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
+use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute, tells_equals_apart};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -99,9 +99,11 @@ impl Pushdown<'_> {
             Logical::With { cte, definition, body } if self.rules().try_fire(Rule::PredicatePushdown) => {
                 return self.with(cte, *definition, self.sink(*body, predicates));
             }
-            Logical::Aggregate { ref keys, .. } if !keys.is_empty() => ids(keys),
+            Logical::Aggregate { ref keys, .. } if !keys.is_empty() => {
+                keys_kept_whole(keys.iter().copied(), &predicates)
+            }
             Logical::Window { ref window, .. } => {
-                window.partition_by.iter().filter_map(|key| Some(key.as_column()?.id)).collect()
+                keys_kept_whole(window.partition_by.iter().filter_map(Expr::as_column), &predicates)
             }
             Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
             _ => return filtered(node, predicates),
@@ -220,6 +222,12 @@ impl Pushdown<'_> {
         }
         Logical::With { cte, definition: Box::new(definition), body: Box::new(body) }
     }
+}
+
+/// The keys by which the predicates accept or reject whole groups. One that tells `1.0` from `1.00` would split a group.
+fn keys_kept_whole(keys: impl Iterator<Item = Column>, predicates: &[Expr]) -> ColumnSet {
+    let is_split = |key: Column| predicates.iter().any(|predicate| tells_equals_apart(predicate, key));
+    keys.filter(|key| !is_split(*key)).map(|key| key.id).collect()
 }
 
 /// Moves the predicates that use only `side`'s columns to `handed`, and adds what the others imply for that side.

@@ -80,6 +80,8 @@ SELECT indkey::int2[] = '{1}', indkey::int2[] || 1::int2 FROM pg_index WHERE ind
 SELECT v::int2[] = '{4,7}' FROM (VALUES ('4 7'::int2vector), ('9')) t (v);
 -- expect: 0A000
 SELECT '4 7'::int2vector::int2[] || 1::int2;
+-- expect: 0A000
+SELECT '4 7'::int2vector || '{1}'::int2[];
 
 -- Every abbreviation of a time zone, before and after most of those that changed did so.
 SELECT z, (t || ' ' || z)::timestamptz, t::timestamptz AT TIME ZONE z FROM unnest('{eat,sast,wat,act,akdt,akst,bot,bra,brst,brt,cot,cdt,clst,cst,edt,egst,egt,est,fnt,fnst,gft,mdt,mst,ndt,nft,nst,pet,pdt,pmdt,pmst,pst,pyst,uyst,uyt,wgst,wgt,ddut,aft,almt,almst,amt,bdt,bnt,bort,btt,cct,hkt,ict,idt,irt,ist,jayt,jst,kdt,kgst,kst,mmt,myt,npt,pht,pkt,pkst,tjt,ulast,uzst,uzt,xjt,yekst,adt,ast,azost,azot,acsst,acdt,acst,acwst,aesst,aedt,aest,awsst,awst,cadt,cast,lhst,ligt,nzt,sadt,wadt,wast,wdt,gmt,uct,ut,utc,z,zulu,bst,bdst,cest,cet,cetdst,eest,eet,eetdst,fet,mest,mesz,met,metdst,mez,msd,wet,wetdst,cxt,mut,must,mvt,ret,sct,tft,chadt,chast,chut,fjst,fjt,galt,gamt,gilt,hst,mart,mht,mpt,nzdt,nzst,pgt,pont,pwt,taht,tot,trut,tvt,vut,wakt,wft,yapt,art,arst,clt,gyt,pyt,vet,davt,mawt,amst,anast,anat,azst,azt,gest,get,irkst,irkt,kgt,krast,krat,lkt,magst,magt,novst,novt,omsst,omst,petst,pett,sgt,tmt,ulat,vlast,vlat,yakst,yakt,yekt,fkst,fkt,lhdt,msk,volt,iot,ckt,easst,east,kost,lint,nut,tkt}'::text[]) z, (VALUES ('1995-07-01 12:00'), ('2012-01-15 12:00'), ('2021-07-01 12:00')) v (t);
