@@ -118,7 +118,7 @@ That last costs 485 statements. Roles and grants are not run at all, nor the 261
 Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000.
 Only the last two columns' runners shuffle subqueries, so the ties left the first row without a change to Ledgerline.
 Of the catalogs' 421, at most a quarter became the same answer. In the last column 221 statements agree by [rules](catalogs-beside-postgresql.md), and 92 list built-in objects and are not compared.
-The runner still fails, on 151 statements, which [compatibility.md](../docs/compatibility.md) describes.
+The runner then still failed, on 151 statements. [compatibility.md](../docs/compatibility.md) has the present counts.
 
 ### Mending the binder
 
@@ -133,6 +133,28 @@ The runner still fails, on 151 statements, which [compatibility.md](../docs/comp
 - **The collation POSIX, a subquery in FROM without an alias and `VACUUM (PARALLEL n)`** were refused when the binder's column was counted, because PostgreSQL 15 fails on some
   or all of their uses. That broke working queries and corrected no answer, so they are accepted again, and the 30 became 51.
 - **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They have since become types of their own.
+
+### Failing where PostgreSQL fails
+
+Release 0.1 answered 51 statements on which PostgreSQL fails. None gave wrong rows, but a statement that works only here cannot be checked against the reference.
+
+- **Collations.** Deriving them as PostgreSQL does needs a collation on every column, which is a new catalog format, to tell apart names that all compare bytes.
+  Refusing POSIX outright had broken working queries. So a statement may name only one, a table's column only C or `default`, and a replaced view the ones it had.
+  The price is that the suites' tables
+  with a POSIX column are no longer made, and their queries no longer compared.
+- **COPY FREEZE** was not refused, because `pgbench -i` sends it. The transaction's catalog changes since its last savepoint already say whether the table is new.
+- **`1/0` where no row reaches it.** Failing wherever constant folding fails would blame queries that PostgreSQL answers, since it prunes before it folds, and would make
+  errors depend on which rules are on. A separate pass looks only where PostgreSQL surely computes, and only for division by zero.
+- **A FULL JOIN without an equality** stays accepted: PostgreSQL's 0A000 says only that it has no plan for one, and Greenplum's users join on `IS NOT DISTINCT FROM`.
+  The runner gives PostgreSQL `ARRAY[a] = ARRAY[b]`, which means the same, compares as usual, and counts these apart.
+- **A FETCH that reports a later row's error** was in a cursor without ORDER BY, where any row may come first. The runner repeats the cursor's fetches in PostgreSQL
+  with the rows in other orders, and accepts the error only if that same FETCH is then the first to fail. Cursors still compute a batch at a time, even ordered ones.
+- **Named windows** are now stored as they were written. No rename can touch a window's name, so writing them in place had protected nothing.
+- **A subquery without an alias** stays accepted. The runner adds an alias wherever PostgreSQL 15's error points, compares as usual, and counts these apart.
+- **DISTRIBUTED BY** is hidden from PostgreSQL, so our errors about it looked wrong. The runner now has PostgreSQL check the list for repeated and missing columns.
+  `DISTRIBUTED BY (random)` looked like our bug, but was the runner's: in replacing `random()` by a constant it had renamed the column.
+- **Ties in a ROWS frame** made one query differ in one run of three. PostgreSQL reuses another window's longer sort, so shuffling its table never showed that the answer
+  is open. The runner now breaks such ties at random, as it does for `row_number()`.
 
 ### Mending the class
 
@@ -180,9 +202,8 @@ internal errors and hangs were followed up.
 - **A correlated recursion whose step reads its round in a subquery** failed with XX000 in one DuckDB test, and simpler forms of it gave wrong rows. The equality with the domain was added
   to the condition of the subquery's join, but that condition is a guard, so the subquery saw the rounds of all outer rows. The equality is now a filter on the round's scan,
   and is decorrelated like any other.
-- **A filter above EXCEPT** that tells `1.0` from `1.00` sank beneath the grouping, and removed the row that should have cancelled the other. PostgreSQL does not push into EXCEPT, but does push such
-  a filter beneath GROUP BY and windows. We could have marked the groupings that stand for set operations. We hold the filter back at all of them, because a rule must not change an answer.
-  The cost is that only plain comparisons of a float, interval or unconstrained `numeric` key still sink.
+- **A filter above EXCEPT** that tells `1.0` from `1.00` sank beneath the grouping, and removed the row that should have cancelled the other. It was found in another way at the same time,
+  and that fix (07afb80) is the one kept. PostgreSQL does not push such a filter into EXCEPT, but does push it beneath a window, so there we differ from it.
 - **`||` on an `int2vector`** gave an array that starts at 1. It is now refused, as it already was after a cast.
 
 The other different rows were ties, choices among equal values, oids, the version, and PostgreSQL's own overflows. Two are left: `format_type` with a negative scale, and

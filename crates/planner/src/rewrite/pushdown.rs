@@ -12,7 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute, tells_equals_apart};
+use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -99,17 +99,18 @@ impl Pushdown<'_> {
             Logical::With { cte, definition, body } if self.rules().try_fire(Rule::PredicatePushdown) => {
                 return self.with(cte, *definition, self.sink(*body, predicates));
             }
-            Logical::Aggregate { ref keys, .. } if !keys.is_empty() => {
-                keys_kept_whole(keys.iter().copied(), &predicates)
-            }
+            Logical::Aggregate { ref keys, .. } if !keys.is_empty() => ids(keys),
             Logical::Window { ref window, .. } => {
-                keys_kept_whole(window.partition_by.iter().filter_map(Expr::as_column), &predicates)
+                window.partition_by.iter().filter_map(|key| Some(key.as_column()?.id)).collect()
             }
             Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
             _ => return filtered(node, predicates),
         };
+        // Beneath a grouping or a window, a predicate must keep or drop all the rows of a group alike.
+        let has_groups = matches!(node, Logical::Aggregate { .. } | Logical::Window { .. });
         let mut below = Vec::new();
-        hand_down(&mut predicates, &passable, &mut below, self.rules());
+        let may_pass = |predicate: &Expr| !(has_groups && tells_equal_values_apart(predicate));
+        hand_down_if(may_pass, &mut predicates, &passable, &mut below, self.rules());
         let input = node.inputs_mut().remove(0);
         *input = self.sink(input.take(), below);
         filtered(without_empty_inputs(node, self.rules()), predicates)
@@ -224,18 +225,23 @@ impl Pushdown<'_> {
     }
 }
 
-/// The keys by which the predicates accept or reject whole groups. One that tells `1.0` from `1.00` would split a group.
-fn keys_kept_whole(keys: impl Iterator<Item = Column>, predicates: &[Expr]) -> ColumnSet {
-    let is_split = |key: Column| predicates.iter().any(|predicate| tells_equals_apart(predicate, key));
-    keys.filter(|key| !is_split(*key)).map(|key| key.id).collect()
-}
-
 /// Moves the predicates that use only `side`'s columns to `handed`, and adds what the others imply for that side.
 fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr>, rules: &Rules) {
-    let is_own = |predicate: &Expr| predicate.columns().is_subset(side) && !predicate.is_volatile();
+    hand_down_if(|_| true, predicates, side, handed, rules);
+}
+
+fn hand_down_if(
+    may_pass: impl Fn(&Expr) -> bool,
+    predicates: &mut Vec<Expr>,
+    side: &ColumnSet,
+    handed: &mut Vec<Expr>,
+    rules: &Rules,
+) {
+    let is_own =
+        |predicate: &Expr| predicate.columns().is_subset(side) && !predicate.is_volatile() && may_pass(predicate);
     handed.extend(predicates.extract_if(.., |predicate| is_own(predicate) && rules.try_fire(Rule::PredicatePushdown)));
     let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)) && !is_own(predicate));
-    let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side));
+    let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side)).filter(&may_pass);
     handed.extend(implied.filter(|_| rules.try_fire(Rule::DisjunctionPushdown)).flat_map(Expr::into_conjuncts));
 }
 
