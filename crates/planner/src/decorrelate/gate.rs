@@ -66,10 +66,12 @@ pub(super) fn rows_that_ask(input: &Logical, predicate: &Expr, outer: &Outer) ->
     predicate.visit(&mut |part| {
         fails_by_outer_values |= outer.is_used_by(part) && part.columns().is_disjoint(&inner) && part.can_fail();
     });
-    if !fails_by_outer_values {
+    let mut conjuncts = predicate.clone().into_conjuncts();
+    // PostgreSQL tests a conjunct that has no inner column before it reads any row.
+    let fails_at_once = conjuncts.iter().any(|conjunct| conjunct.columns().is_disjoint(&inner) && conjunct.can_fail());
+    if !fails_by_outer_values || fails_at_once {
         return None;
     }
-    let mut conjuncts = predicate.clone().into_conjuncts();
     conjuncts.retain(|conjunct| !outer.is_used_by(conjunct) && !conjunct.can_fail());
     let mut rows = input.clone().filter(Expr::all(conjuncts));
     remove_gates(&mut rows);

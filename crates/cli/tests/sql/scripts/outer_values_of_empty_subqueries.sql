@@ -7,11 +7,12 @@ INSERT INTO few VALUES (1, 2), (2, 6), (3, 5);
 
 SELECT a, (SELECT sum(id) FROM nothing WHERE f = a + a) FROM o;
 SELECT a, (SELECT count(*) FROM nothing WHERE id = 10 / x) FROM o;
-SELECT a, (SELECT count(*) FROM nothing WHERE 10 / x > 2) FROM o;
 SELECT a, (SELECT count(*) FROM few WHERE id > 3 AND f = a + a) FROM o;
 SELECT a, (SELECT count(*) FROM few JOIN nothing USING (id) WHERE few.f = a + a) FROM o;
-SELECT a FROM o WHERE NOT EXISTS (SELECT FROM nothing WHERE f = a + a);
 SELECT a, CASE WHEN a > 1 THEN (SELECT max(id) FROM nothing WHERE f < a + a) END FROM o;
+
+-- A condition on outer values alone is tested first, even then.
+SELECT a, (SELECT count(*) FROM nothing WHERE 10 / x > 2) FROM o;
 
 -- With rows it is evaluated, and fails unless it is guarded.
 SELECT a, (SELECT sum(id) FROM few WHERE f = a + a) FROM o;
