@@ -196,6 +196,8 @@ impl Run {
             Sink::Spool(node) => {
                 let Operator::With { cte, .. } = node.operator else { unreachable!("only a With fills a spool") };
                 let spool = SpoolWriter::new(phase.input.column_ids(), &self.local.meter(node).memory);
+                // Every reader would pay again for each tiny batch.
+                let workers = workers.into_iter().map(coalesce).collect();
                 self.write_all(node, workers, || Ok(Box::new(spool.clone()))).await?;
                 self.offer(cte, &spool.into_spool(), &node.inputs[1]);
             }

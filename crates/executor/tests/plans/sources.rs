@@ -56,6 +56,20 @@ async fn a_with_is_read_by_both_sides_of_a_join_even_from_disk() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_with_joins_tiny_batches_before_it_stores_them() {
+    let cluster = Cluster::start().await;
+    let number = column(Type::Int8);
+    let rows = (1..=200).map(|n| values(&[column(Type::Int8)], &[vec![int(n)]])).collect();
+    let (cte, definition) = (CteId(0), union_all(&[number], rows));
+    let body = cte_scan(cte, number);
+    let columns = body.columns.clone();
+    let with = node(Operator::With { cte, sites: Gang::Coordinator }, vec![definition, body], columns);
+    let outcome = cluster.run(with, ROOMY).await.unwrap();
+    assert_eq!(sorted_ints(&outcome.rows()), (1..=200).collect::<Vec<_>>());
+    assert!(outcome.batches.len() < 50, "{} batches", outcome.batches.len());
+}
+
 /// Starts from 1. `step` is given the last round, and its last column is the next.
 fn recursion(distinct: bool, step: impl FnOnce(Node) -> Node) -> Node {
     let (cte, number) = (CteId(1), column(Type::Int8));
