@@ -291,9 +291,13 @@ fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Resu
     let fields = |source: &'a Source| source.fields.iter().chain(&source.hidden).map(move |field| (source, field));
     let mut matches = sources.flat_map(fields).filter(|(_, field)| field.name == name);
     match (matches.next(), matches.next()) {
-        (_, Some(_)) => {
+        (Some((first, _)), Some((second, _))) => {
+            // PostgreSQL objects to an item that is off limits before it looks at the next one.
+            if !second.is_off_limits {
+                first.check_allowed()?;
+            }
             Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")))
         }
-        (found, None) => found.map(|(source, field)| source.check_allowed().map(|()| field.column)).transpose(),
+        (found, _) => found.map(|(source, field)| source.check_allowed().map(|()| field.column)).transpose(),
     }
 }

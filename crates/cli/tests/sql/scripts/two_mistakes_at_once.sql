@@ -8,6 +8,10 @@ SELECT * FROM t LEFT JOIN LATERAL (SELECT t.nothing) l ON true;
 SELECT * FROM t RIGHT JOIN t u ON t.a = u.a, LATERAL (SELECT t.a) l;
 DELETE FROM t USING LATERAL (SELECT t.nothing) l;
 UPDATE t SET a = b FROM LATERAL (SELECT a AS b) l;
+UPDATE t SET a = b FROM t u LEFT JOIN LATERAL (SELECT id AS b) l ON true;
+SELECT * FROM t RIGHT JOIN (t u CROSS JOIN LATERAL (SELECT id) l) ON true;
+SELECT * FROM t CROSS JOIN t u RIGHT JOIN LATERAL (SELECT id) l ON true;
+SELECT * FROM t, t u RIGHT JOIN LATERAL (SELECT id) l ON true;
 UPDATE t SET a = b + t.a FROM t u, LATERAL (SELECT u.a AS b) l WHERE t.id = u.id;
 
 SELECT count(*) OVER (PARTITION BY max(row_number() OVER ())) FROM t;
