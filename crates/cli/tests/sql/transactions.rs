@@ -1,7 +1,7 @@
 //! What sessions that run at the same time see of each other.
 
 use futures::future::join_all;
-use testbed::{Cluster, Session, eventually, sqlstate};
+use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
@@ -129,6 +129,28 @@ async fn dropping_a_sessions_temporary_views_does_not_fail_a_drop_that_cascades_
 }
 
 #[tokio::test]
+async fn a_schema_is_not_dropped_from_under_a_new_view_that_names_it() {
+    const CREATE: &str = "CREATE VIEW v AS SELECT 's'::regnamespace::text AS name";
+    let (_cluster, first, second) = two_sessions().await;
+    let refusal = async |sql: &str| sqlstate(&second.try_rows(sql).await.unwrap_err()).unwrap().to_owned();
+    for (earlier, later, refused_with) in [(CREATE, "DROP SCHEMA s", "2BP01"), ("DROP SCHEMA s", CREATE, "3F000")] {
+        first.run("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s").await;
+        first.run(&format!("BEGIN; {earlier}")).await;
+        let commit_later = async {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            first.run("COMMIT").await;
+        };
+        assert_eq!(tokio::join!(refusal(later), commit_later).0, refused_with);
+
+        first.run("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s").await;
+        second.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        first.run(earlier).await;
+        assert_eq!(refusal(later).await, "40001");
+        second.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_session_can_drop_hundreds_of_temporary_relations() {
     let (_cluster, owner, other) = two_sessions().await;
     owner.run(&(0..300).map(|number| format!("CREATE TEMP VIEW v{number} AS SELECT 1;")).collect::<String>()).await;
@@ -157,5 +179,34 @@ async fn another_session_can_look_up_what_became_of_a_transaction() {
         writer.run(ending).await;
         assert_eq!(other.value(&status).await, outcome);
         assert_eq!(other.value(&format!("SELECT pg_xact_status('{id}'::xid8)")).await, outcome);
+    }
+}
+
+#[tokio::test]
+async fn copy_freeze_needs_a_table_that_is_new_since_the_last_savepoint() {
+    let (cluster, _, _) = two_sessions().await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    for (before, expected) in [
+        ("SELECT", Some("55000")),
+        ("TRUNCATE a", Some("55000")),
+        ("ALTER TABLE b ADD c int", Some("55000")),
+        ("TRUNCATE b; SAVEPOINT s", Some("55000")),
+        ("SAVEPOINT s; TRUNCATE b; ROLLBACK TO s", Some("55000")),
+        ("TRUNCATE b", None),
+        ("SAVEPOINT s; TRUNCATE b; RELEASE s", None),
+        ("DROP TABLE b; CREATE TABLE b (id int); ALTER TABLE b ADD n int", None),
+    ] {
+        wire.query(&format!("BEGIN; {before}")).await;
+        let mut replies = wire.query("COPY b FROM STDIN (FREEZE)").await;
+        if matches!(replies.last(), Some(Reply::Other('G', _))) {
+            wire.send('c', &[]).await;
+            replies = wire.until_ready().await;
+        }
+        let error = replies.iter().find_map(|reply| match reply {
+            Reply::Error { code, .. } => Some(code.as_str()),
+            _ => None,
+        });
+        assert_eq!(error, expected, "{before}");
+        wire.query("ROLLBACK").await;
     }
 }
