@@ -1,7 +1,7 @@
 //! Joins the tiny batches that selective filters leave, before they reach an operator that pays for each batch.
 //!
 //! Invariant: the batches that are held share their dictionaries, so they stay dictionaries when joined, and
-//! keep no more alive than one batch does.
+//! keep no more alive than one batch does. A few rows with dictionaries of their own are flattened to that end.
 
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ use crate::stream::{self, Rows};
 const LARGE_ENOUGH: usize = BATCH_ROWS / 8;
 /// A tiny batch may be a slice of a large one.
 const MOST_HELD: usize = 32;
+/// A dictionary saves less than a batch costs, for rows that take no more than this when flat.
+const MOST_FLATTENED_BYTES: usize = 8 << 10;
 
 /// Keeps the order of rows.
 pub fn coalesce(mut input: Rows) -> Rows {
@@ -24,9 +26,13 @@ pub fn coalesce(mut input: Rows) -> Rows {
         let mut held = Held::default();
         // The first batch is often the only one, or all that a LIMIT needs.
         let mut is_first = true;
-        while let Some(batch) = input.try_next().await? {
+        while let Some(mut batch) = input.try_next().await? {
             let passes = std::mem::take(&mut is_first) || batch.rows() >= LARGE_ENOUGH;
-            if held.batches.first().is_some_and(|first| passes || !share_dictionaries(first, &batch)) {
+            let differs = held.batches.first().is_some_and(|first| !share_dictionaries(first, &batch));
+            if !passes && differs && held.bytes.max(batch.flat_bytes()) <= MOST_FLATTENED_BYTES {
+                held.batches = held.batches.iter().map(Batch::flatten).collect::<Result<_>>()?;
+                batch = batch.flatten()?;
+            } else if !held.batches.is_empty() && (passes || differs) {
                 output.emit(held.take()?).await;
             }
             if passes {

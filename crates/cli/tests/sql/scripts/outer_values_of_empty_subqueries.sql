@@ -11,8 +11,10 @@ SELECT a, (SELECT count(*) FROM few WHERE id > 3 AND f = a + a) FROM o;
 SELECT a, (SELECT count(*) FROM few JOIN nothing USING (id) WHERE few.f = a + a) FROM o;
 SELECT a, CASE WHEN a > 1 THEN (SELECT max(id) FROM nothing WHERE f < a + a) END FROM o;
 
--- A condition on outer values alone is tested first, even then.
+-- A condition on outer values alone is tested first, even then. A probe would find the join needless, and skip it.
+SET ledgerline.force_probes = off;
 SELECT a, (SELECT count(*) FROM nothing WHERE 10 / x > 2) FROM o;
+RESET ledgerline.force_probes;
 
 -- With rows it is evaluated, and fails unless it is guarded.
 SELECT a, (SELECT sum(id) FROM few WHERE f = a + a) FROM o;
