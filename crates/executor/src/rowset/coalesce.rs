@@ -79,3 +79,23 @@ fn share_dictionaries(a: &Batch, b: &Batch) -> bool {
         (a, b) => a.is_none() && b.is_none(),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use model::dictionary::DictionaryValues;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn single_rows_are_joined_although_each_has_its_own_dictionary() {
+        let texts: Vec<_> = (0..=MOST_HELD).map(|number| number.to_string()).collect();
+        let mut rows = texts.clone().into_iter().map(|text| {
+            let values = DictionaryValues::new(&StringArray::from(vec![text]));
+            Batch::new(vec![TextDictionary::repeat(&values, 1).into_array()], 1)
+        });
+        let batches: Vec<_> = coalesce(stream::pull(move || Ok(rows.next()))).try_collect().await.unwrap();
+        assert_eq!(batches.iter().map(Batch::rows).collect::<Vec<_>>(), [1, MOST_HELD]);
+        assert_eq!(batches[1].column(0).as_ref(), &StringArray::from(texts[1..].to_vec()) as &dyn arrow::array::Array);
+    }
+}
