@@ -206,5 +206,5 @@ internal errors and hangs were followed up.
   and that fix (07afb80) is the one kept. PostgreSQL does not push such a filter into EXCEPT, but does push it beneath a window, so there we differ from it.
 - **`||` on an `int2vector`** gave an array that starts at 1. It is now refused, as it already was after a cast.
 
-The other different rows were ties, choices among equal values, oids, the version, and PostgreSQL's own overflows. Two are left: `format_type` with a negative scale, and
-`interval '1.999999999999999999 days'`, which is `2 days` here and the equal `1 day 24:00:00` there.
+The other different rows were ties, choices among equal values, oids, the version, and PostgreSQL's own overflows. Two more were fixed later: `format_type` with a negative scale, and
+`interval '1.999999999999999999 days'`, which was `2 days` here and the equal `1 day 24:00:00` there.

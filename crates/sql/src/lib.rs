@@ -21,6 +21,7 @@ mod deferred;
 mod define;
 mod environment;
 mod in_memory;
+mod keywords;
 mod query;
 mod recorder;
 mod refusal;

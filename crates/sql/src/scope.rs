@@ -119,6 +119,8 @@ pub(crate) struct Cte {
     pub level: usize,
     /// How often it has been read so far.
     pub reads: usize,
+    /// Whether the definition of another CTE reads it.
+    pub is_read_by_cte: bool,
 }
 
 /// Why a name that is in scope may not be used.

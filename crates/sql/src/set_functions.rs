@@ -16,7 +16,7 @@ pub(crate) fn returns_set(name: &str) -> bool {
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
-        "pg_get_keywords" => Some(&["word", "catcode", "catdesc"]),
+        "pg_get_keywords" => Some(&["word", "catcode", "barelabel", "catdesc", "baredesc"]),
         _ => None,
     }
 }

@@ -1,7 +1,7 @@
 //! Functions of `bytea` and `uuid`, encodings and digests.
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
+use base64::engine::general_purpose::{GeneralPurpose, PAD, STANDARD as BASE64};
 use md5::Md5;
 use model::Type::{Bytea, Int4, Int8, Text, Uuid};
 use model::{Result, SqlError};
@@ -129,12 +129,25 @@ fn encode(r: Row) -> Result<Cell> {
     }
 }
 
+/// As in PostgreSQL, the unused bits before the padding need not be zero.
+fn read_base64(text: &str) -> Result<Cell<'static>> {
+    const LENIENT: GeneralPurpose =
+        GeneralPurpose::new(&base64::alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true));
+    let text = text.replace([' ', '\t', '\n', '\r'], "");
+    let goes_on = |padding: usize| padding % 4 >= 2 && text.len().is_multiple_of(4);
+    match LENIENT.decode(&text) {
+        Ok(bytes) => ok(bytes),
+        Err(_) if text.find('=').is_some_and(goes_on) => {
+            Err(SqlError::unsupported("base64 that goes on after its padding"))
+        }
+        Err(_) => fail!(INVALID_PARAMETER_VALUE, "invalid base64 sequence"),
+    }
+}
+
 fn decode(r: Row) -> Result<Cell> {
     match r.text(1).to_ascii_lowercase().as_str() {
         "hex" => ok(read_hex(r.text(0))?),
-        "base64" => BASE64
-            .decode(r.text(0).split_ascii_whitespace().collect::<String>())
-            .map_or_else(|_| fail!(INVALID_PARAMETER_VALUE, "invalid base64 sequence"), ok),
+        "base64" => read_base64(r.text(0)),
         "escape" => ok(read_escaped(r.text(0))?),
         _ => fail!(INVALID_PARAMETER_VALUE, "unrecognized encoding: \"{}\"", r.text(1)),
     }

@@ -168,10 +168,14 @@ impl Total {
                 accumulate(&mut self.micros, whole, length)?;
                 self.add_micros(fraction * length as f64)
             }
-            (Unit::Day | Unit::Week, ..) => {
-                let length = if unit == Unit::Week { 7 } else { 1 };
-                accumulate(&mut self.days, whole, length)?;
-                self.add_days(fraction * length as f64)
+            // A fraction that rounds to a whole day stays time, as 24 hours.
+            (Unit::Day, ..) => {
+                accumulate(&mut self.days, whole, 1)?;
+                self.add_micros(fraction * DAY as f64)
+            }
+            (Unit::Week, ..) => {
+                accumulate(&mut self.days, whole, 7)?;
+                self.add_days(fraction * 7.0)
             }
             (Unit::Month, ..) => {
                 accumulate(&mut self.months, whole, 1)?;

@@ -42,6 +42,13 @@ impl Binder<'_> {
             let rows = if *recursive { self.recursive_definition(alias, query) } else { self.query(query) }?;
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
+            plan.visit(&mut |node| {
+                if let Logical::CteScan { cte: read, .. } = node
+                    && let Some(cte) = self.ctes.iter_mut().rfind(|cte| matches!(cte.rows, Ok((id, _)) if id == *read))
+                {
+                    cte.is_read_by_cte = true;
+                }
+            });
             let id = self.columns.add_cte();
             self.declare_cte(&alias.name, Ok((id, fields)));
             definitions.push((id, plan, *materialized));
@@ -60,7 +67,7 @@ impl Binder<'_> {
     }
 
     fn declare_cte(&mut self, name: &str, rows: Result<(CteId, Vec<Field>), NotYet>) {
-        self.ctes.push(Cte { name: name.to_owned(), rows, level: self.levels.len(), reads: 0 });
+        self.ctes.push(Cte { name: name.to_owned(), rows, level: self.levels.len(), reads: 0, is_read_by_cte: false });
     }
 
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
@@ -103,7 +110,17 @@ impl Binder<'_> {
                     let distinct = !all;
                     match count_scans(&step.plan, id) {
                         0 => binder.union(vec![seed, step], distinct),
-                        1 => binder.recursive_union(name, id, fields, [seed, step], distinct),
+                        1 => {
+                            let reference = match &right.body {
+                                _ if binder.ctes[position].is_read_by_cte => Reference::InCte,
+                                ast::Body::Select(select) if select.from.iter().any(|item| names(item, name)) => {
+                                    Reference::InFrom
+                                }
+                                _ => Reference::Nested,
+                            };
+                            check_recursion(&step.plan, id, name, reference)?;
+                            binder.recursive_union(name, id, fields, [seed, step], distinct)
+                        }
                         _ => Err(invalid_recursion(name, "more than once")),
                     }
                 })
@@ -144,7 +161,6 @@ impl Binder<'_> {
         [seed, step]: [Rows; 2],
         distinct: bool,
     ) -> Result<Rows> {
-        check_recursion(&step.plan, cte, name)?;
         if step.outputs.len() != fields.len() {
             return Err(syntax_error("each UNION query must have the same number of columns"));
         }
@@ -176,25 +192,46 @@ impl Binder<'_> {
     }
 }
 
+/// Where a step names its own table. PostgreSQL's rules go by the text, so it allows some steps that are refused here.
+#[derive(Clone, Copy, PartialEq)]
+enum Reference {
+    InFrom,
+    /// In a subquery, or in a side of a set operation.
+    Nested,
+    InCte,
+}
+
+fn names(item: &ast::FromItem, table: &str) -> bool {
+    match &item.source {
+        ast::FromSource::Named { name, .. } => name[..] == [table],
+        ast::FromSource::Join(join) => names(&join.left, table) || names(&join.right, table),
+        _ => false,
+    }
+}
+
 /// Refuses a step for which more rows in one round could mean fewer in the next.
-fn check_recursion(step: &Logical, cte: CteId, name: &str) -> Result<()> {
+fn check_recursion(step: &Logical, cte: CteId, name: &str, reference: Reference) -> Result<()> {
     let reads = |plan: &Logical| count_scans(plan, cte) > 0;
+    let reject = |place: &str, is_invalid: bool| {
+        refuse(!is_invalid, &format!("a recursive reference to query \"{name}\" {place}"))?;
+        Err(invalid_recursion(name, place))
+    };
     match step {
         Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, right, .. } if reads(right) => {
-            Err(invalid_recursion(name, "within a subquery"))
+            reject("within a subquery", reference != Reference::InCte)
         }
         Logical::Join { kind: JoinKind::Left, right, .. } if reads(right) => {
-            Err(invalid_recursion(name, "within an outer join"))
+            reject("within an outer join", reference != Reference::InCte)
         }
-        Logical::Join { kind: JoinKind::Full, .. } => Err(invalid_recursion(name, "within an outer join")),
+        Logical::Join { kind: JoinKind::Full, .. } => reject("within an outer join", reference != Reference::InCte),
         Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } if !aggregates.is_empty() => {
-            Err(invalid_recursion(name, "within an aggregate, INTERSECT or EXCEPT"))
+            reject("within an aggregate, INTERSECT or EXCEPT", reference == Reference::InFrom)
         }
         _ => step
             .inputs()
             .into_iter()
             .filter(|input| reads(input))
-            .try_for_each(|input| check_recursion(input, cte, name)),
+            .try_for_each(|input| check_recursion(input, cte, name, reference)),
     }
 }
 

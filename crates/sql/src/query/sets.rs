@@ -9,11 +9,11 @@ use plan::WindowFunction;
 use plan::logical::{Logical, Series};
 
 use crate::binder::Binder;
+use crate::keywords::keyword_columns;
 use crate::refusal::refuse;
 use crate::scalar::{coerce_or, no_such_function};
 use crate::scope::Clause;
 use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start};
-use crate::syntax::reserved_words;
 
 impl Binder<'_> {
     /// The sets that a call stands for, which are the columns that it has in FROM.
@@ -53,20 +53,11 @@ impl Binder<'_> {
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
-            // Only the reserved words, which are those that a tool must quote.
             ("pg_get_keywords", []) => {
-                let words = reserved_words();
-                let alike = |text| vec![text; words.len()];
-                let columns = [
-                    (Type::TEXT_ARRAY, words.clone()),
-                    (Type::CHAR_ARRAY, alike("R")),
-                    (Type::TEXT_ARRAY, alike("reserved")),
-                ];
-                let set = |(ty, texts): (Type, Vec<&str>)| {
-                    let values: Vec<_> = texts.into_iter().map(|text| Value::Text(text.to_owned())).collect();
+                let set = |(ty, values): (Type, Vec<Value>)| {
                     Ok(self.elements(Expr::Literal(expr::array_value(ty, &values), ty))?.1)
                 };
-                columns.into_iter().map(set).collect()
+                keyword_columns().into_iter().map(set).collect()
             }
             _ => Err(no_such_function(name, &args)),
         }

@@ -57,6 +57,8 @@ impl Binder<'_> {
     fn compare_rows(&mut self, op: CompareOp, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         crate::refusal::refuse(left.is_empty() && right.is_empty(), "comparing rows without fields")?;
         if left.len() != right.len() {
+            let is_untyped = |side: &[Expr]| matches!(side, [only] if only.ty() == Type::Unknown);
+            crate::refusal::refuse(is_untyped(&left) || is_untyped(&right), "comparing a row with an untyped value")?;
             return Err(syntax_error("unequal number of entries in row expressions"));
         }
         let mut pairs = left.into_iter().zip(right);

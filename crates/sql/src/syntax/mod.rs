@@ -85,15 +85,3 @@ pub fn parse_type(text: &str) -> Result<model::Type> {
         _ => Err(invalid()),
     }
 }
-
-/// The words that PostgreSQL never takes for a name unless they are quoted.
-pub(crate) fn reserved_words() -> Vec<&'static str> {
-    "all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create \
-     current_catalog current_date current_role current_time current_timestamp current_user default deferrable desc \
-     distinct do else end except false fetch for foreign from grant group having in initially intersect into lateral \
-     leading limit localtime localtimestamp not null offset on only or order placing primary references returning \
-     select session_user some symmetric table then to trailing true union unique user using variadic when where \
-     window with"
-        .split_whitespace()
-        .collect()
-}

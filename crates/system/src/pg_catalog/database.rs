@@ -14,6 +14,12 @@ pub const C_COLLATION: u32 = 950;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
 const DEFAULT_TABLESPACE: u32 = 1663;
 const ENCODING: (i32, &str) = (6, "UTF8");
+/// All of PostgreSQL's encodings, in the order of their numbers.
+const ENCODING_NAMES: &str = "\
+    SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8 MULE_INTERNAL LATIN1 LATIN2 LATIN3 LATIN4 LATIN5 \
+    LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 WIN866 WIN874 KOI8R WIN1251 WIN1252 ISO_8859_5 \
+    ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 \
+    JOHAB SHIFT_JIS_2004";
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_DATABASE, PG_COLLATION, PG_AM, PG_TABLESPACE],
@@ -21,7 +27,8 @@ pub const MODULE: Module<Snapshot> = Module {
         function("getdatabaseencoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
         function("pg_client_encoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
         function("pg_encoding_to_char", &[Type::Int4], Type::Name, |_, args| {
-            Ok(if args.int(0) == i64::from(ENCODING.0) { ENCODING.1 } else { "" }.into_value())
+            let name = usize::try_from(args.int(0)).ok().and_then(|number| ENCODING_NAMES.split(' ').nth(number));
+            Ok(name.unwrap_or_default().into_value())
         }),
         function("pg_char_to_encoding", &[Type::Name], Type::Int4, |_, args| {
             Ok(if args.text(0).replace('-', "").eq_ignore_ascii_case(ENCODING.1) { ENCODING.0 } else { -1 }

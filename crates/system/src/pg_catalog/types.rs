@@ -2,7 +2,7 @@
 
 use expr::system::Signature;
 use model::oids::TYPES;
-use model::{Element, Registry, RoleId, Type, Value};
+use model::{Element, Registry, Result, RoleId, SqlError, Type, Value};
 
 use super::NO_OID;
 use super::database::{C_COLLATION, DEFAULT_COLLATION};
@@ -14,9 +14,8 @@ pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_TYPE],
     functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |snapshot, args| {
         let modifier = args.values[1].as_int().map(|modifier| modifier as i32);
-        let unknown = |oid| if oid == 0 { "-" } else { "???" }.to_owned();
-        let spell = |oid: i128| spell_type_with_oid(snapshot, oid as u32, modifier).unwrap_or_else(|| unknown(oid));
-        Ok(args.values[0].as_int().map(spell).into_value())
+        let spell = |oid: i128| format_type(snapshot, oid as u32, modifier);
+        Ok(args.values[0].as_int().map(spell).transpose()?.into_value())
     })
     .sees_nulls()],
 };
@@ -59,6 +58,21 @@ pub fn in_signature(ty: Type) -> (u32, String) {
     }
 }
 
+fn format_type(snapshot: &Snapshot, oid: u32, modifier: Option<i32>) -> Result<String> {
+    /// PostgreSQL's own types have oids below this.
+    const END_OF_BUILT_IN: u32 = 10_000;
+    let spells_modifier = Type::from_oid(oid).is_some_and(|ty| ty.element().unwrap_or(ty) != Type::Interval);
+    match spell_type_with_oid(snapshot, oid, modifier) {
+        Some(name) if modifier >= Some(0) && !spells_modifier => {
+            Err(SqlError::unsupported(format!("format_type of {name} with a modifier")))
+        }
+        Some(name) => Ok(name),
+        None if oid == 0 => Ok("-".to_owned()),
+        None if oid < END_OF_BUILT_IN => Err(SqlError::unsupported(format!("the type with oid {oid}"))),
+        None => Ok("???".to_owned()),
+    }
+}
+
 /// As `format_type` spells it, if there is such a type.
 pub fn spell_type_with_oid(snapshot: &Snapshot, oid: u32, modifier: Option<i32>) -> Option<String> {
     let pseudo = || Some(PSEUDO_TYPES.into_iter().find(|(listed, _)| *listed == oid)?.1.to_owned());
@@ -78,18 +92,28 @@ pub fn type_name(ty: Type) -> String {
 
 /// As SQL spells it. A modifier of -1 says that there is no limit, whereas `None` says nothing.
 pub fn spell_type(ty: Type, modifier: Option<i32>) -> String {
-    match (ty.with_modifier(modifier.unwrap_or(-1)), modifier) {
+    /// What PostgreSQL adds to a length, or to a precision and scale, to make a modifier.
+    const BASE: i32 = 4;
+    let ty = ty.unconstrained();
+    match (ty, modifier) {
         (Type::Array(element) | Type::ZeroBasedArray(element), _) => {
             format!("{}[]", spell_type(element.ty(), modifier))
         }
-        (Type::Decimal { precision, scale }, _) => format!("{ty}({precision},{scale})"),
-        (Type::Varchar(Some(length)) | Type::Char(Some(length)), _) => format!("{ty}({length})"),
+        (Type::Numeric, Some(modifier @ BASE..)) => {
+            let bits = modifier - BASE;
+            // The scale is the low 11 bits, with a sign.
+            format!("{ty}({},{})", bits >> 16, (bits << 21) >> 21)
+        }
+        (Type::Varchar(_) | Type::Char(_), Some(modifier)) if modifier > BASE => format!("{ty}({})", modifier - BASE),
         // `character` would be read back as `character(1)`.
-        (Type::Char(None), Some(_)) => type_name(ty),
+        (Type::Char(_), Some(..0)) => type_name(ty),
         (Type::Time | Type::Timestamp | Type::TimestampTz, Some(digits @ 0..)) => {
             ty.to_string().replacen(' ', &format!("({digits}) "), 1)
         }
-        _ => ty.to_string(),
+        (Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8, _)
+        | (Type::Numeric | Type::Varchar(_) | Type::Char(_), _)
+        | (_, None | Some(..0)) => ty.to_string(),
+        (_, Some(modifier)) => format!("{ty}({modifier})"),
     }
 }
 
