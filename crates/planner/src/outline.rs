@@ -3,6 +3,7 @@
 use plan::physical::{Gang, Node, NodeId, Operator};
 
 use crate::Planned;
+use crate::estimate::default_width;
 use crate::explain::heading;
 
 /// The rest of a larger plan is left out.
@@ -18,6 +19,8 @@ pub struct OutlineNode {
     pub sites: u16,
     pub heading: String,
     pub estimated_rows: f64,
+    /// The bytes of one output row, going by its columns' types alone.
+    pub width: u32,
 }
 
 /// Parents come first.
@@ -30,7 +33,8 @@ pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
         let stage = if let Operator::Motion(motion) = operator { motion.id.0 } else { stage };
         let sites = grid.size(gang);
         let heading = heading(operator, gang, grid);
-        nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows });
+        let width = node.columns.iter().map(|column| default_width(column.ty)).sum::<f64>() as u32;
+        nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows, width });
         let inputs = inputs.iter().enumerate().rev();
         pending.extend(inputs.map(|(position, input)| (input, Some(id), stage, operator.input_gang(position, gang))));
     }

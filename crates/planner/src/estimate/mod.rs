@@ -335,7 +335,7 @@ fn held_width(statistics: &ColumnStatistics) -> f64 {
     statistics.width.clamp(1.0, if is_coded { 4.0 } else { f64::MAX })
 }
 
-fn default_width(ty: Type) -> f64 {
+pub fn default_width(ty: Type) -> f64 {
     match ty.layout() {
         Layout::Bool => 1.0,
         layout => layout.width().unwrap_or(20) as f64,

@@ -50,6 +50,7 @@ pub(crate) const QUERIES: Module<Live> = Module {
                 max_busy_ms: Float8 = milliseconds(Duration::from_nanos(actuals.most_busy_nanos)),
                 peak_memory_bytes: Int8 = actuals.peak_memory_bytes,
                 spill_bytes: Int8 = actuals.spilled_bytes,
+                width: Int8 = u64::from(node.width),
             }
         ),
         relation!(pg_catalog.gp_stat_query_totals(12212), |live| for (ending, bound, total) in live.watcher.totals() => {
