@@ -218,6 +218,7 @@ mod tests {
             sites: 1,
             heading: String::new(),
             estimated_rows: 0.0,
+            width: 0,
         };
         let outline: Vec<_> = (1..=outlined_nodes).map(outlined).collect();
         let mut stages = Stages::of(&root, &outline, Grid::new(2, None, SegmentId(0)), 0);
