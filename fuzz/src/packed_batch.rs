@@ -10,7 +10,7 @@ const MOST_ROWS: u32 = 1 << 14;
 
 pub fn run(input: &[u8]) -> bool {
     let is_small = input.first_chunk().is_none_or(|rows| u32::from_le_bytes(*rows) <= MOST_ROWS);
-    is_small && unpack(input).map(|batch| rows::validate(&batch)).is_ok()
+    is_small && unpack(&input.into()).and_then(|batch| batch.widen()).map(|batch| rows::validate(&batch)).is_ok()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -18,7 +18,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for sample in SAMPLES {
         for compression in [Compression::Tight, Compression::None] {
             let mut seed = Vec::new();
-            pack(&rows::batch(sample, 40), compression, &mut seed).unwrap();
+            pack(&rows::batch(sample, 40).into(), compression, &mut seed).unwrap();
             seeds.push(seed);
         }
     }

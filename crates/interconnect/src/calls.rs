@@ -85,7 +85,7 @@ impl Network {
         let (id, reply) = connection.pending.expect_reply().ok_or_else(lost)?;
         let waiting = Waiting { connection, id, cancellable: C::CANCELLABLE };
         let header = Header::Call { id, name: C::NAME.to_owned() };
-        waiting.connection.link.send(frame(&header, &encode(call).map_err(CallError::Refused)?));
+        waiting.connection.link.send(frame(&header, encode(call).map_err(CallError::Refused)?.into()));
         let reply = reply.await.map_err(|_| lost())?;
         decode::<Result<C::Reply>>(reply).flatten().map_err(CallError::Refused)
     }
@@ -166,7 +166,7 @@ impl Drop for Waiting {
     fn drop(&mut self) {
         let unanswered = self.connection.pending.0.lock().replies.remove(&self.id).is_some();
         if unanswered && self.cancellable {
-            self.connection.link.send(frame(&Header::Cancel { id: self.id }, &[]));
+            self.connection.link.send(frame(&Header::Cancel { id: self.id }, Bytes::new()));
         }
     }
 }
@@ -207,7 +207,7 @@ impl Handlers {
 fn reply(link: &Link, id: u64, answer: Result<Vec<u8>>) {
     // An error encodes alike whatever the reply's type would have been.
     let payload = answer.or_else(|error| encode(&Err::<(), _>(error))).unwrap_or_default();
-    link.send(frame(&Header::Reply { id }, &payload));
+    link.send(frame(&Header::Reply { id }, payload.into()));
 }
 
 /// The cancellable calls that one connection has started. They end with it.

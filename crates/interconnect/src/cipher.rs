@@ -10,12 +10,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use parking_lot::Mutex;
 use rustls::Connection;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+
+use crate::link::{Frame, slices};
 
 /// Four of TLS's records, which go to the kernel in one call.
 const PIECE_BYTES: usize = 64 << 10;
@@ -30,16 +32,16 @@ impl Cipher {
     }
 
     /// After `WouldBlock` it must be called again, even if `frame` is empty, since the last piece may not have left.
-    pub fn write(&self, socket: &TcpStream, frame: &mut Bytes) -> io::Result<()> {
+    pub fn write(&self, socket: &TcpStream, frame: &mut Frame) -> io::Result<()> {
         loop {
             let mut session = self.0.lock();
             while session.wants_write() {
                 session.write_tls(&mut Unwaiting(socket))?;
             }
-            if frame.is_empty() {
+            if !frame.has_remaining() {
                 return Ok(());
             }
-            match session.writer().write(frame)? {
+            match session.writer().write_vectored(&slices(frame))? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 taken => frame.advance(taken),
             }

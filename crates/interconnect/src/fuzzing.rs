@@ -11,5 +11,5 @@ pub fn is_frame_body(body: &[u8]) -> bool {
 pub fn sample_frame_bodies() -> Vec<Vec<u8>> {
     let headers =
         [Header::Call { id: 1, name: "prepare".to_owned() }, Header::Cancel { id: 1 }, Header::Reply { id: 1 }];
-    headers.iter().map(|header| frame(header, b"payload")[PREFIX_BYTES..].to_vec()).collect()
+    headers.iter().map(|header| frame(header, "payload".into()).into_iter().skip(PREFIX_BYTES).collect()).collect()
 }

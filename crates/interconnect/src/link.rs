@@ -8,11 +8,12 @@
 //! Invariant: however many peers are in the middle of long frames, those take no more memory than the longest may.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 use model::{QueryId, Site, codec};
 use nix::libc;
@@ -59,15 +60,25 @@ pub struct StreamId {
     pub to: Site,
 }
 
-pub fn frame(header: &Header, payload: &[u8]) -> Bytes {
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + 64 + payload.len());
-    bytes.resize(PREFIX_BYTES, 0);
-    codec::append(header, &mut bytes).expect("a header always encodes");
-    bytes.extend_from_slice(payload);
-    let (prefix, body) = bytes.split_at_mut(PREFIX_BYTES);
-    prefix[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    prefix[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-    bytes.into()
+/// The prefix and the header, and then the payload, which goes to the kernel without being copied first.
+pub type Frame = Chain<Bytes, Bytes>;
+
+pub fn frame(header: &Header, payload: Bytes) -> Frame {
+    let mut head = Vec::with_capacity(PREFIX_BYTES + 64);
+    head.resize(PREFIX_BYTES, 0);
+    codec::append(header, &mut head).expect("a header always encodes");
+    let (prefix, header) = head.split_at_mut(PREFIX_BYTES);
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(header);
+    checksum.update(&payload);
+    prefix[..4].copy_from_slice(&((header.len() + payload.len()) as u32).to_le_bytes());
+    prefix[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
+    Buf::chain(Bytes::from(head), payload)
+}
+
+/// What is left of a frame, for a vectored write.
+pub fn slices(frame: &Frame) -> [IoSlice<'_>; 2] {
+    [IoSlice::new(frame.first_ref()), IoSlice::new(frame.last_ref())]
 }
 
 /// The room for long frames that have begun to arrive, in bytes. All of a network's links share it.
@@ -153,7 +164,7 @@ pub struct Link {
     socket: OwnedWriteHalf,
     cipher: Option<Cipher>,
     /// What the socket had no room for, each frame with whoever waits for it to be written.
-    backlog: Mutex<VecDeque<(Bytes, oneshot::Sender<()>)>>,
+    backlog: Mutex<VecDeque<(Frame, oneshot::Sender<()>)>>,
     has_backlog: Notify,
     closed: watch::Sender<bool>,
     last_data_arrival: Mutex<Option<Instant>>,
@@ -186,7 +197,7 @@ impl Link {
 
     /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame
     /// is queued, and the receiver that is returned resolves when it has left or the link has closed.
-    pub fn send(&self, mut frame: Bytes) -> Option<oneshot::Receiver<()>> {
+    pub fn send(&self, mut frame: Frame) -> Option<oneshot::Receiver<()>> {
         // Queries share the link, so the memory guard must not unwind one in the middle of a frame.
         memory::charge_to_process(|| {
             let mut backlog = self.backlog.lock();
@@ -201,7 +212,7 @@ impl Link {
     }
 
     /// Returns whether there is no more to do for this frame.
-    fn write_some(&self, frame: &mut Bytes) -> bool {
+    fn write_some(&self, frame: &mut Frame) -> bool {
         match self.write_without_waiting(frame) {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
@@ -210,12 +221,12 @@ impl Link {
         true
     }
 
-    fn write_without_waiting(&self, frame: &mut Bytes) -> io::Result<()> {
+    fn write_without_waiting(&self, frame: &mut Frame) -> io::Result<()> {
         if let Some(cipher) = &self.cipher {
             return cipher.write(self.socket.as_ref(), frame);
         }
-        while !frame.is_empty() {
-            frame.advance(self.socket.try_write(frame)?);
+        while frame.has_remaining() {
+            frame.advance(self.socket.try_write_vectored(&slices(frame))?);
         }
         Ok(())
     }

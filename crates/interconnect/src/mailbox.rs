@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use memory::Reservation;
+use memory::packing::NarrowBatch;
 use model::call::Address;
-use model::{Batch, QueryId, Result, Site, SqlError};
+use model::{QueryId, Result, Site, SqlError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -21,7 +22,7 @@ use crate::link::{Header, Link, StreamId, frame};
 #[derive(Clone)]
 pub enum Contents {
     Packed(Bytes),
-    Plain(Batch),
+    Plain(NarrowBatch),
 }
 
 impl From<Bytes> for Contents {
@@ -101,7 +102,7 @@ impl Mailbox {
             let stream = StreamId { query: self.query, channel, from, to: self.here };
             match path {
                 Path::Local => self.answer(stream, answer),
-                Path::Remote(link) => drop(link.send(frame(&Header::Answer(stream, answer), &[]))),
+                Path::Remote(link) => drop(link.send(frame(&Header::Answer(stream, answer), Bytes::new()))),
             }
         }
         outcome
@@ -212,7 +213,7 @@ impl Mailboxes {
         match (self.get_or_make(stream.query, stream.to), path) {
             (Some(mailbox), path) => mailbox.deliver(stream, notice, contents, path),
             (None, Path::Remote(link)) if !notice.is_last() => {
-                link.send(frame(&Header::Answer(stream, Answer::HangUp), &[]));
+                link.send(frame(&Header::Answer(stream, Answer::HangUp), Bytes::new()));
             }
             (None, _) => {}
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use memory::packing::Compression;
+use memory::packing::{Compression, NarrowBatch};
 use memory::{Account, packing};
 use model::call::{Address, Lane};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
@@ -98,11 +98,11 @@ impl MotionSender {
     /// Waits for credit. `to` is a position in `receivers`. Rows for a receiver that has hung up are dropped.
     /// If this `is_last`, it also ends the stream, so every other send to that receiver must have returned.
     pub async fn send(&self, to: usize, batch: &Batch, is_last: bool) -> Result<()> {
-        self.send_to_each(&self.receivers[to..=to], batch, is_last).await
+        self.send_narrow(Some(to), without_large_dictionaries(batch)?, is_last).await
     }
 
     pub async fn broadcast(&self, batch: &Batch, is_last: bool) -> Result<()> {
-        self.send_to_each(&self.receivers, batch, is_last).await
+        self.send_narrow(None, without_large_dictionaries(batch)?, is_last).await
     }
 
     /// Whether any receiver still wants rows.
@@ -133,19 +133,15 @@ impl MotionSender {
         try_join_all(self.receivers.iter().map(end)).await.map(drop)
     }
 
-    async fn send_to_each(&self, receivers: &[Site], batch: &Batch, is_last: bool) -> Result<()> {
+    /// Does what [`Self::send`] does, or [`Self::broadcast`] if `to` is `None`. The batch must own its buffers.
+    pub async fn send_narrow(&self, to: Option<usize>, batch: NarrowBatch, is_last: bool) -> Result<()> {
         if batch.rows() == 0 {
             return Ok(());
         }
+        let receivers = to.map_or(&self.receivers[..], |to| &self.receivers[to..=to]);
         let here = self.ends.mailbox.here;
-        let flat_bytes = batch.flat_bytes();
-        if flat_bytes > MAX_BATCH_BYTES {
-            let message = format!("{} MiB of rows is too much to move between segments at once", flat_bytes >> 20);
-            return Err(
-                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter.")
-            );
-        }
-        let batch = memory::refusable(|| batch.flatten_sparse())?;
+        let held_bytes = batch.held_bytes() + batch.dictionary_bytes();
+        check_size(held_bytes)?;
         let mut packed = Vec::new();
         if receivers != [here] {
             packing::pack(&batch, self.ends.compression, &mut packed)?;
@@ -153,10 +149,12 @@ impl MotionSender {
         let packed = Bytes::from(packed);
         let rows = batch.rows() as u64;
         let sends = receivers.iter().map(|&to| match to == here {
-            true => self.send_one(to, rows, flat_bytes + size_of::<Batch>(), Contents::Plain(batch.clone()), is_last),
+            true => self.send_one(to, rows, held_bytes, Contents::Plain(batch.clone()), is_last),
             false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone()), is_last),
         });
-        try_join_all(sends).await.map(drop)
+        let sends = try_join_all(sends);
+        drop(batch);
+        sends.await.map(drop)
     }
 
     async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents, is_last: bool) -> Result<()> {
@@ -204,7 +202,7 @@ impl MotionSender {
         let stream = StreamId { query: mailbox.query, channel: self.channel, from: mailbox.here, to };
         match (path, contents) {
             (Path::Remote(link), Contents::Packed(bytes)) => {
-                link.send(memory::refusable(|| frame(&Header::Notice(stream, notice), &bytes)))
+                link.send(memory::refusable(|| frame(&Header::Notice(stream, notice), bytes)))
             }
             (Path::Remote(_), Contents::Plain(_)) => unreachable!("rows for another site are packed"),
             (Path::Local, contents) => {
@@ -236,6 +234,19 @@ impl MotionSender {
     }
 }
 
+fn without_large_dictionaries(batch: &Batch) -> Result<NarrowBatch> {
+    check_size(batch.flat_bytes())?;
+    memory::refusable(|| batch.flatten_sparse()).map(NarrowBatch::from)
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= MAX_BATCH_BYTES {
+        return Ok(());
+    }
+    let message = format!("{} MiB of rows is too much to move between segments at once", bytes >> 20);
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter."))
+}
+
 /// The receiving end of a motion, shared by a site's workers. Dropping one of its futures loses no rows.
 pub struct MotionReceiver {
     ends: Arc<Ends>,
@@ -248,12 +259,17 @@ pub struct MotionReceiver {
 impl MotionReceiver {
     /// A batch from any sender, or `None` once every sender's count has been met. A lost sender is an error.
     pub async fn next(&self) -> Result<Option<Batch>> {
+        self.next_narrow().await?.as_ref().map(NarrowBatch::widen).transpose()
+    }
+
+    /// The same without widening it, for a reader that would cut a large message into batches.
+    pub async fn next_narrow(&self) -> Result<Option<NarrowBatch>> {
         self.take(None).await
     }
 
-    /// The same for one sender, by its position in `senders`: for merging.
+    /// A batch from one sender, by its position in `senders`: for merging.
     pub async fn next_from(&self, sender: usize) -> Result<Option<Batch>> {
-        self.take(Some(self.senders[sender])).await
+        self.take(Some(self.senders[sender])).await?.as_ref().map(NarrowBatch::widen).transpose()
     }
 
     /// Tells the senders that no more rows are wanted. Dropping the receiver before its end does too.
@@ -264,7 +280,7 @@ impl MotionReceiver {
         });
     }
 
-    async fn take(&self, sender: Option<Site>) -> Result<Option<Batch>> {
+    async fn take(&self, sender: Option<Site>) -> Result<Option<NarrowBatch>> {
         self.open()?;
         loop {
             // The wait is made under the inbox's lock, so no arrival can slip between the look and the wait.
@@ -273,7 +289,7 @@ impl MotionReceiver {
             };
             match self.ends.mailbox.with_inbox(self.channel, look)? {
                 (Taken::Rows(Contents::Plain(batch)), _) => return Ok(Some(batch)),
-                (Taken::Rows(Contents::Packed(bytes)), _) => return packing::unpack(&bytes).map(Some),
+                (Taken::Rows(Contents::Packed(bytes)), _) => return packing::unpack(&bytes.into()).map(Some),
                 (Taken::Ended, _) => return Ok(None),
                 (Taken::NotYet, changed) => changed.await,
             }

@@ -10,10 +10,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use arrow::buffer::Buffer;
 use model::{Batch, Result, SqlError, SqlState};
 
 use crate::broker::Meter;
-use crate::packing::{self, Compression};
+use crate::packing::{self, Compression, NarrowBatch};
 
 const HEADER_BYTES: usize = 8;
 /// The disk's free space is looked at each time that spill files have grown by this much.
@@ -115,6 +116,11 @@ impl SpillWriter {
 
     /// Writes a batch without flattening it first, so that small dictionaries are read back as dictionaries.
     pub fn write_coded(&mut self, batch: &Batch) -> Result<()> {
+        self.write_narrow(&crate::refusable(|| batch.flatten_sparse())?.into())
+    }
+
+    /// Writes a batch as [`SpillWriter::write_coded`] does. It is read back widened.
+    pub fn write_narrow(&mut self, batch: &NarrowBatch) -> Result<()> {
         let mut block = vec![0; HEADER_BYTES];
         let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
         packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
@@ -189,7 +195,8 @@ impl SpillReader {
         let (body, next) = unseal(&header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
-        packing::unpack(body)
+        let length = body.len();
+        packing::unpack(&Buffer::from_vec(block).slice_with_length(0, length))?.widen()
     }
 }
 

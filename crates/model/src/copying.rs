@@ -208,7 +208,9 @@ fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
         values = Some(recoded.share_values());
     }
     // SAFETY: the vocabulary's invariant.
-    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), &values?) })
+    Some(unsafe {
+        TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(nulls_of(runs), rows)), &values?)
+    })
 }
 
 fn join_values<T: ArrowPrimitiveType>(
@@ -218,7 +220,7 @@ fn join_values<T: ArrowPrimitiveType>(
 ) -> PrimitiveArray<T> {
     let mut values = Vec::with_capacity(rows);
     runs.iter().for_each(|(array, run)| values.extend_from_slice(&primitives(array).values()[run.clone()]));
-    PrimitiveArray::new(values.into(), join_nulls(runs, rows))
+    PrimitiveArray::new(values.into(), join_nulls(nulls_of(runs), rows))
 }
 
 fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Result<ArrayRef> {
@@ -239,14 +241,22 @@ fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Re
         bytes.extend_from_slice(&strings.value_data()[offsets[0] as usize..offsets[run.len()] as usize]);
     }
     // SAFETY: the offsets have moved with the bytes that they mark off.
-    Ok(unsafe { whole_strings::<T>(ends, bytes, join_nulls(runs, rows)) })
+    Ok(unsafe { whole_strings::<T>(ends, bytes, join_nulls(nulls_of(runs), rows)) })
 }
 
-fn join_nulls(runs: &[Run], rows: usize) -> Option<NullBuffer> {
-    runs.iter().find_map(|(array, _)| array.nulls())?;
+fn nulls_of<'a>(runs: &'a [Run]) -> impl Iterator<Item = (Option<&'a NullBuffer>, Range<usize>)> + Clone {
+    runs.iter().map(|(array, run)| (array.nulls(), run.clone()))
+}
+
+/// Which of the values in these runs, `rows` in all, are NULL.
+pub fn join_nulls<'a>(
+    runs: impl Iterator<Item = (Option<&'a NullBuffer>, Range<usize>)> + Clone,
+    rows: usize,
+) -> Option<NullBuffer> {
+    runs.clone().find_map(|(nulls, _)| nulls)?;
     let mut valid = BooleanBufferBuilder::new(rows);
-    for (array, run) in runs {
-        match array.nulls() {
+    for (nulls, run) in runs {
+        match nulls {
             Some(nulls) => {
                 valid.append_packed_range(nulls.offset() + run.start..nulls.offset() + run.end, nulls.validity());
             }

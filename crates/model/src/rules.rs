@@ -190,6 +190,8 @@ pub enum Rule {
     StringPrefixSort,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
+    /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
+    NarrowMotionBuffers,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

@@ -357,6 +357,10 @@ SET ledgerline.grid_width = 2;
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
+-- fires: narrow_motion_buffers
+SELECT count(DISTINCT day) FROM fact;
+-- does not fire: narrow_motion_buffers
+SELECT count(*) FROM fact;
 -- fires: perfect_hash_grouping
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping

@@ -9,10 +9,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use memory::packing::NarrowBatch;
 use memory::{Account, Reservation, SpillReader, SpillWriter};
-use model::batch::{BATCH_ROWS, flat_bytes};
-use model::dictionary::TextDictionary;
+use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
@@ -42,7 +41,7 @@ pub struct Buckets {
 struct Bucket {
     /// Rows in the file came before those in memory.
     file: Option<SpillWriter>,
-    batches: VecDeque<Batch>,
+    batches: VecDeque<NarrowBatch>,
     reservation: Reservation,
 }
 
@@ -113,7 +112,7 @@ impl Bucket {
         self.file.is_none() && self.batches.is_empty()
     }
 
-    fn add(&mut self, batch: Batch, room: usize, memory: &Account) -> Result<()> {
+    fn add(&mut self, batch: NarrowBatch, room: usize, memory: &Account) -> Result<()> {
         let bytes = self.reservation.size() + charge(&batch);
         self.batches.push_back(batch);
         if bytes <= room && may_hold(&mut self.reservation, bytes, 0)? { Ok(()) } else { self.spill(memory) }
@@ -125,7 +124,7 @@ impl Bucket {
                 Some(file) => file,
                 none => none.insert(memory.spill()?),
             };
-            block::pieces(&batch, 2 * BLOCK_BYTES).iter().try_for_each(|piece| file.write_coded(piece))?;
+            file.write_narrow(&batch)?;
         }
         self.reservation.require(0)
     }
@@ -138,29 +137,32 @@ impl Bucket {
 
 /// Estimates the memory of a batch that owns its buffers, including array headers. Many batches share a dictionary, so
 /// each is charged an eighth of the dictionary's values.
-fn charge(batch: &Batch) -> usize {
-    let bytes = |column: &ArrayRef| match TextDictionary::of(column) {
-        Some(text) => flat_bytes(text.keys()) + flat_bytes(text.values()) / 8,
-        None => flat_bytes(column),
-    };
-    batch.columns().iter().map(bytes).sum::<usize>() + 192 * (1 + batch.columns().len())
+fn charge(batch: &NarrowBatch) -> usize {
+    batch.held_bytes() + batch.dictionary_bytes() / 8
 }
 
 /// Takes the first batch, joined with those after it if they are small.
-fn pop_block(batches: &mut VecDeque<Batch>) -> Result<Option<Batch>> {
+fn pop_block(batches: &mut VecDeque<NarrowBatch>) -> Result<Option<NarrowBatch>> {
+    let mut rows = 0;
     let mut bytes = 0;
-    let fits = |batch: &&Batch| {
-        bytes += charge(batch);
-        bytes <= BLOCK_BYTES
+    let fits = |batch: &&NarrowBatch| {
+        rows += batch.rows();
+        bytes += charge(batch).max(batch.rows() * batch.fixed_width());
+        rows <= BATCH_ROWS && bytes <= 2 * BLOCK_BYTES
     };
-    let count = batches.iter().take_while(fits).count().max(1);
-    (!batches.is_empty()).then(|| block::concat(batches.drain(..count).collect())).transpose()
+    let runs: Vec<_> = batches.iter().take_while(fits).map(|batch| (batch, 0..batch.rows())).collect();
+    if runs.len() <= 1 {
+        return Ok(batches.pop_front());
+    }
+    let joined = NarrowBatch::join(&runs)?;
+    batches.drain(..runs.len());
+    Ok(Some(joined))
 }
 
 /// The rows of one bucket. Their memory is given back as they are read.
 pub struct BucketRows {
     file: Option<SpillReader>,
-    batches: VecDeque<Batch>,
+    batches: VecDeque<NarrowBatch>,
     reservation: Reservation,
 }
 
@@ -171,7 +173,7 @@ impl Iterator for BucketRows {
         self.file.as_mut().and_then(Iterator::next).or_else(|| {
             let batch = pop_block(&mut self.batches).transpose()?;
             let left = self.batches.iter().map(charge).sum::<usize>().min(self.reservation.size());
-            Some(self.reservation.require(left).and(batch))
+            Some(self.reservation.require(left).and_then(|()| batch?.widen()))
         })
     }
 }
@@ -191,8 +193,9 @@ impl Distributor {
         for piece in block::pieces(batch, MOST_GATHERED / 4) {
             let bytes = match &mut self.whole {
                 Some(whole) => {
-                    whole.push(compact(&piece)?);
-                    self.reservation.size() + charge(&piece)
+                    let piece = compact(&piece)?;
+                    whole.push(piece.clone());
+                    self.reservation.size() + charge(&piece.into())
                 }
                 None => {
                     self.scatter.push(&piece, &self.buckets.destinations(&piece)?)?;
@@ -210,7 +213,7 @@ impl Distributor {
         let Some(whole) = self.whole.take_if(|_| !self.buckets.is_divided()) else { return self.distribute() };
         self.reservation.require(0)?;
         let mut undivided = self.buckets.undivided.lock();
-        whole.into_iter().try_for_each(|batch| undivided.add(batch, usize::MAX, &self.buckets.memory))
+        whole.into_iter().try_for_each(|batch| undivided.add(batch.into(), usize::MAX, &self.buckets.memory))
     }
 
     fn distribute(&mut self) -> Result<()> {
@@ -220,7 +223,7 @@ impl Distributor {
         }
         // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
         let room = memory.share() / 4 / FAN_OUT;
-        for hand in self.scatter.drain(BATCH_ROWS) {
+        for hand in self.scatter.drain_narrow(BATCH_ROWS) {
             let (bucket, rows) = hand?;
             buckets[bucket].lock().add(rows, room, memory)?;
         }

@@ -1,14 +1,20 @@
 //! One buffer for rows that are bound for many places: the receivers of a motion, or the partitions of a join.
 //!
 //! There is no buffer for each target, so its size does not grow with their number. Each batch is sorted by target
-//! as it comes, while it is still in the processor's cache. Emptying the buffer joins each target's runs.
+//! as it comes, while it is still in the processor's cache, and [narrowed](NarrowBatch) in the same pass. Emptying the
+//! buffer joins each target's runs.
 
 use std::ops::Range;
 
-use arrow::array::UInt32Array;
+use arrow::array::{ArrayRef, UInt32Array};
+use memory::packing::{NarrowBatch, NarrowColumn};
+use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
-use model::vocabulary::Vocabulary;
+use model::vocabulary::{Vocabulary, is_worth_keeping};
 use model::{Batch, Result, copying};
+
+/// Narrow rows may take next to nothing, so runs are joined only while their widened integers would take this much.
+const MOST_JOINED_BYTES: usize = 2 * BATCH_BYTES;
 
 pub struct Scatter {
     ways: usize,
@@ -16,10 +22,11 @@ pub struct Scatter {
     bytes: usize,
     /// One for each column, if dictionaries are kept.
     vocabularies: Option<Vec<Vocabulary>>,
+    narrows: bool,
 }
 
 struct Sorted {
-    batch: Batch,
+    batch: NarrowBatch,
     /// Where each target's rows end.
     ends: Vec<u32>,
 }
@@ -27,12 +34,17 @@ struct Sorted {
 impl Scatter {
     /// Makes a buffer for the targets `0..ways`. The batches that it outputs have no dictionary columns.
     pub fn new(ways: usize) -> Self {
-        Self { ways, batches: Vec::new(), bytes: 0, vocabularies: None }
+        Self { ways, batches: Vec::new(), bytes: 0, vocabularies: None, narrows: true }
     }
 
     /// Makes a buffer as [`Scatter::new`] does, except that text with few distinct values stays dictionary-encoded.
     pub fn keeping_dictionaries(ways: usize) -> Self {
         Self { vocabularies: Some(Vec::new()), ..Self::new(ways) }
+    }
+
+    /// Says whether to narrow the rows, which is the default. It changes only how many bytes they take.
+    pub fn narrowing(self, narrows: bool) -> Self {
+        Self { narrows, ..self }
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
@@ -47,25 +59,34 @@ impl Scatter {
             order[*place as usize] = row;
             *place += 1;
         }
-        let batch = self.flatten(&batch.take(&UInt32Array::from(order))?)?;
-        self.bytes += batch.held_bytes() + size_of_val(ends.as_slice());
+        let order = UInt32Array::from(order);
+        let columns =
+            batch.columns().iter().enumerate().map(|(position, column)| self.gather(position, column, &order));
+        let batch = NarrowBatch::new(columns.collect::<Result<_>>()?, batch.rows());
+        self.bytes += batch.held_bytes() + batch.dictionary_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });
         Ok(())
     }
 
+    fn gather(&mut self, position: usize, column: &ArrayRef, order: &UInt32Array) -> Result<NarrowColumn> {
+        let kept = match TextDictionary::of(column).map(|text| self.recode(position, text)) {
+            Some(Some(recoded)) => recoded.into_array(),
+            Some(None) => return Ok(flatten(&copying::take(column, order)?)?.into()),
+            None => column.clone(),
+        };
+        if self.narrows { NarrowColumn::gather(&kept, order) } else { Ok(copying::take(&kept, order)?.into()) }
+    }
+
     /// Those dictionaries that are kept come to share their values, so that short runs can be joined as they are.
-    fn flatten(&mut self, batch: &Batch) -> Result<Batch> {
-        let Some(vocabularies) = &mut self.vocabularies else { return batch.flatten() };
-        let mut columns = batch.flatten_sparse()?.into_columns();
-        vocabularies.resize_with(columns.len(), Vocabulary::default);
-        for (column, vocabulary) in columns.iter_mut().zip(vocabularies) {
-            match TextDictionary::of(column).map(|text| vocabulary.recode(text)) {
-                Some(Some(recoded)) => *column = recoded.into_array(),
-                Some(None) => *vocabulary = Vocabulary::default(),
-                None => {}
-            }
-        }
-        Ok(Batch::new(columns, batch.rows()))
+    /// Returns `None` for one that is not kept.
+    fn recode(&mut self, position: usize, text: &TextDictionary) -> Option<TextDictionary> {
+        let vocabularies = self.vocabularies.as_mut().filter(|_| is_worth_keeping(text.values(), text.rows()))?;
+        vocabularies.resize_with(vocabularies.len().max(position + 1), Vocabulary::default);
+        let vocabulary = &mut vocabularies[position];
+        vocabulary.recode(text).or_else(|| {
+            *vocabulary = Vocabulary::default();
+            vocabulary.recode(text)
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -75,16 +96,24 @@ impl Scatter {
     /// Empties the buffer. Each target gets its rows in the order in which they came.
     /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
     pub fn drain(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
+        let widen = |(target, rows): (usize, NarrowBatch)| Ok((target, rows.widen()?));
+        self.drain_narrow(most_rows).map(move |joined| joined.and_then(widen))
+    }
+
+    /// Empties the buffer as [`Scatter::drain`] does, for rows that are only to be kept, written or sent.
+    pub fn drain_narrow(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, NarrowBatch)>> + use<> {
         self.drain_in_order(0..self.ways, most_rows)
     }
 
-    /// Empties the buffer as [`Scatter::drain`] does, in the order of `targets`, which must name each target once.
+    /// Empties the buffer as [`Scatter::drain_narrow`] does, in the order of `targets`, which must name each target once.
     pub fn drain_in_order<T: Iterator<Item = usize>>(
         &mut self,
         targets: T,
         most_rows: usize,
-    ) -> impl Iterator<Item = Result<(usize, Batch)>> + use<T> {
+    ) -> impl Iterator<Item = Result<(usize, NarrowBatch)>> + use<T> {
         let batches = std::mem::take(&mut self.batches);
+        let width = batches.first().map_or(0, |sorted| sorted.batch.fixed_width());
+        let most_rows = most_rows.min(MOST_JOINED_BYTES / width.max(1));
         let mut targets = targets.peekable();
         self.bytes = 0;
         let mut next_batch = 0;
@@ -105,7 +134,7 @@ impl Scatter {
                     (_, next_batch) = (targets.next(), 0);
                 }
                 if rows > 0 {
-                    return Some(join_runs(&runs, rows).map(|batch| (target, batch)));
+                    return Some(NarrowBatch::join(&runs).map(|batch| (target, batch)));
                 }
             }
         })
@@ -117,13 +146,4 @@ impl Sorted {
         let start = if target == 0 { 0 } else { self.ends[target - 1] };
         start as usize..self.ends[target] as usize
     }
-}
-
-type Run<'a> = (&'a Batch, Range<usize>);
-
-fn join_runs(runs: &[Run<'_>], rows: usize) -> Result<Batch> {
-    let column = |position: usize| {
-        copying::join_runs(&runs.iter().map(|(batch, run)| (batch.column(position), run.clone())).collect::<Vec<_>>())
-    };
-    Ok(Batch::new((0..runs[0].0.columns().len()).map(column).collect::<Result<_>>()?, rows))
 }

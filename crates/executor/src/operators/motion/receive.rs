@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use interconnect::Leg;
-use model::{Batch, Result, Site};
+use model::{Result, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::in_step::InStep;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
 use crate::rowset::columns::positions;
-use crate::stream::{self, Output, Rows};
+use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
 
 /// The rows that the motion `node` brings to this site, which is one of `receivers`.
@@ -61,7 +61,9 @@ pub fn listen(
         let mut in_step = InStep::new(receiver, senders.len(), local.grid.has_relays());
         return Ok(vec![stream::generate(|output| async move {
             while let Some(message) = in_step.next().await? {
-                emit(message, &output).await;
+                for batch in usual_batches(message) {
+                    output.emit(batch).await;
+                }
             }
             Ok(())
         })]);
@@ -70,8 +72,10 @@ pub fn listen(
     let worker = |_| {
         let receiver = receiver.clone();
         stream::generate(|output| async move {
-            while let Some(message) = receiver.next().await? {
-                emit(message, &output).await;
+            while let Some(message) = receiver.next_narrow().await? {
+                for batch in message.into_batches() {
+                    output.emit(batch?).await;
+                }
             }
             Ok(())
         })
@@ -79,12 +83,6 @@ pub fn listen(
     // A gather from one site keeps whatever order its rows have.
     let keeps_order = senders.len() == 1 && matches!(motion.routing, Routing::Gather { .. });
     Ok((0..if keeps_order { 1 } else { workers }).map(worker).collect())
-}
-
-async fn emit(message: Batch, output: &Output) {
-    for batch in usual_batches(message) {
-        output.emit(batch).await;
-    }
 }
 
 /// A merge needs its keys, so it is sent all of its input's columns. Any other motion is sent only its own.

@@ -53,6 +53,8 @@ struct Outlet {
     buffer_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
     uses_large_buffers: bool,
+    /// Whether to buffer rows narrowed, so that a message holds more of them.
+    narrows: bool,
     /// Whether the input may be left unread once every receiver has hung up.
     may_stop: bool,
     /// The workers that have yet to send their last rows.
@@ -124,6 +126,9 @@ async fn send_leg(
         sender: local.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
+        narrows: matches!(payload, Payload::Rows(_))
+            && !is_loading
+            && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
         payload,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
@@ -182,7 +187,7 @@ impl Outlet {
 
     async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
-        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1);
+        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows);
         let mut held = self.meter.memory.reservation();
         let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
@@ -218,12 +223,11 @@ impl Outlet {
                 message = next()?;
             }
             if stop == everyone {
-                self.sender.broadcast(&batch, false).await?;
+                self.sender.send_narrow(None, batch, false).await?;
             } else {
                 let is_last = is_final && message.as_ref().is_none_or(|(following, _)| *following != stop);
-                self.sender.send(stop, &batch, is_last).await?;
+                self.sender.send_narrow(Some(stop), batch, is_last).await?;
             }
-            drop(batch);
             if !is_final {
                 message = next()?;
             }

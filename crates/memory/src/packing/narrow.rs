@@ -1,0 +1,334 @@
+//! Rows in transit, with each integer held in as few whole bytes as its column's range needs.
+//!
+//! Rows that are being partitioned, sent or spilled are only copied, and most of their bytes are leading zeros. So they
+//! are narrowed once, as they are sorted by target, and widened once, a batch at a time, when an operator reads them.
+//! In between, a buffer holds two or three times as many, and packing and unpacking have no values to convert.
+//!
+//! Invariant: widening gives back exactly the values that were narrowed, including those beneath NULLs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::*;
+use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
+use model::copying::{self, look_up, take_nulls};
+use model::dictionary::{DictionaryValues, TextDictionary};
+use model::{Batch, Layout, Result};
+
+use super::{Integer, malformed};
+
+#[derive(Clone)]
+pub struct NarrowBatch {
+    pub(super) columns: Vec<NarrowColumn>,
+    rows: usize,
+}
+
+#[derive(Clone)]
+pub struct NarrowColumn(pub(super) Form);
+
+#[derive(Clone)]
+pub(super) enum Form {
+    Narrow(Narrow),
+    /// Any column may be left as it is.
+    Array(ArrayRef),
+}
+
+#[derive(Clone)]
+pub(super) struct Narrow {
+    pub meaning: Meaning,
+    pub nulls: Option<NullBuffer>,
+    pub distances: Distances,
+}
+
+#[derive(Clone)]
+pub(super) enum Meaning {
+    Integers(Layout),
+    Keys(DictionaryValues),
+}
+
+/// Integers as their distances from `base`, in little-endian order and not necessarily aligned.
+#[derive(Clone)]
+pub(super) struct Distances {
+    pub base: i128,
+    /// No distance is greater.
+    pub limit: u64,
+    /// The bytes of one distance: 0, 1, 2 or 4. It is 8 for 64-bit integers that are kept whole, with a `base` of 0.
+    pub width: usize,
+    pub bytes: Buffer,
+}
+
+/// Evaluates `$body` with `$T` as the unsigned type of this width, which is not 0.
+macro_rules! with_unsigned {
+    ($width:expr, $T:ident => $body:expr) => {
+        match $width {
+            1 => with_unsigned!(@ u8, $T, $body),
+            2 => with_unsigned!(@ u16, $T, $body),
+            4 => with_unsigned!(@ u32, $T, $body),
+            _ => with_unsigned!(@ u64, $T, $body),
+        }
+    };
+    (@ $unsigned:ty, $T:ident, $body:expr) => {{
+        type $T = $unsigned;
+        $body
+    }};
+}
+
+impl Distances {
+    /// Chooses how to hold integers in this range, and leaves `bytes` empty. `None` if no width will do.
+    fn spanning(least: i128, greatest: i128, meaning: &Meaning) -> Option<Self> {
+        let empty = |base, limit, width| Some(Distances { base, limit, width, bytes: Buffer::default() });
+        match u32::try_from(greatest.abs_diff(least)) {
+            Ok(0) => empty(least, 0, 0),
+            Ok(limit) => empty(least, limit.into(), (limit.ilog2() as usize / 8 + 1).next_power_of_two()),
+            Err(_) if matches!(meaning, Meaning::Integers(Layout::I64)) => empty(0, u64::MAX, 8),
+            Err(_) => None,
+        }
+    }
+
+    fn gather<T: Integer>(values: &[T], range: (T, T), order: &[u32], meaning: &Meaning) -> Option<Self> {
+        let mut distances = Self::spanning(range.0.into(), range.1.into(), meaning)?;
+        let base = T::wrap(distances.base);
+        if distances.width > 0 {
+            distances.bytes = with_unsigned!(distances.width, U => {
+                Buffer::from_vec(look_up(values, order, |value| value.distance(base) as U))
+            });
+        }
+        Some(distances)
+    }
+
+    fn join(runs: &[(&Narrow, Range<usize>)], rows: usize) -> Option<Self> {
+        let parts = runs.iter().map(|(column, _)| &column.distances);
+        let least = parts.clone().map(|part| part.base).min()?;
+        let greatest = parts.map(|part| part.base.saturating_add(part.limit.into())).max()?;
+        let mut joined = Self::spanning(least, greatest, &runs[0].0.meaning)?;
+        if joined.width > 0 {
+            joined.bytes = with_unsigned!(joined.width, U => {
+                let mut distances = Vec::<U>::with_capacity(rows);
+                for (Narrow { distances: part, .. }, run) in runs {
+                    let shift = (part.base - joined.base) as U;
+                    part.append(run.clone(), &mut distances, |distance| shift.wrapping_add(distance as U));
+                }
+                Buffer::from_vec(distances)
+            });
+        }
+        Some(joined)
+    }
+
+    pub fn widen<T: Integer>(&self, run: Range<usize>) -> ScalarBuffer<T> {
+        let base = T::wrap(self.base);
+        let mut values = Vec::with_capacity(run.len());
+        self.append(run, &mut values, |distance| base.plus(distance));
+        values.into()
+    }
+
+    /// Appends what `convert` makes of each distance in `run`.
+    #[inline]
+    pub fn append<U>(&self, run: Range<usize>, out: &mut Vec<U>, convert: impl Fn(u64) -> U) {
+        let bytes = &self.bytes[run.start * self.width..run.end * self.width];
+        if self.width == 0 {
+            return out.extend(run.map(|_| convert(0)));
+        }
+        with_unsigned!(self.width, W => {
+            out.extend(bytes.as_chunks().0.iter().map(|distance| convert(W::from_le_bytes(*distance) as u64)))
+        })
+    }
+}
+
+impl From<ArrayRef> for NarrowColumn {
+    fn from(array: ArrayRef) -> Self {
+        Self(Form::Array(array))
+    }
+}
+
+impl NarrowColumn {
+    /// The values at the positions in `order`, none of which is NULL. A dictionary stays one.
+    pub fn gather(array: &ArrayRef, order: &UInt32Array) -> Result<Self> {
+        fn integers<T: ArrowPrimitiveType<Native: Integer>>(
+            array: &ArrayRef,
+            order: &[u32],
+            meaning: &Meaning,
+        ) -> Option<Distances> {
+            let values = array.as_primitive::<T>().values();
+            Distances::gather(values, super::range_of(values), order, meaning)
+        }
+        debug_assert_eq!(order.null_count(), 0);
+        let text = TextDictionary::of(array);
+        let layout = Layout::of(array);
+        let meaning = text.map_or(Meaning::Integers(layout), |text| Meaning::Keys(text.share_values()));
+        let distances = match (layout, text) {
+            (_, Some(text)) => {
+                let range = (0, text.values().len() as u32 - 1);
+                Distances::gather(text.keys().values(), range, order.values(), &meaning)
+            }
+            (Layout::I16, _) => integers::<Int16Type>(array, order.values(), &meaning),
+            (Layout::I32, _) => integers::<Int32Type>(array, order.values(), &meaning),
+            (Layout::I64, _) => integers::<Int64Type>(array, order.values(), &meaning),
+            (Layout::I128, _) => integers::<Decimal128Type>(array, order.values(), &meaning),
+            _ => None,
+        };
+        Ok(Self(match distances {
+            Some(distances) => Form::Narrow(Narrow { meaning, nulls: take_nulls(array.nulls(), order), distances }),
+            None => Form::Array(copying::take(array, order)?),
+        }))
+    }
+
+    fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<Self> {
+        let narrow = runs.iter().map(|(column, run)| match &column.0 {
+            Form::Narrow(narrow) => Some((narrow, run.clone())),
+            Form::Array(_) => None,
+        });
+        if let Some(joined) = narrow.collect::<Option<Vec<_>>>().and_then(|runs| Narrow::join(&runs, rows)) {
+            return Ok(Self(Form::Narrow(joined)));
+        }
+        let arrays = runs.iter().map(|(column, run)| match &column.0 {
+            Form::Narrow(_) => None,
+            Form::Array(array) => Some((array, run.clone())),
+        });
+        if let Some(arrays) = arrays.collect::<Option<Vec<_>>>() {
+            return copying::join_runs(&arrays).map(Self::from);
+        }
+        let widened = runs.iter().map(|(column, run)| column.widen(run.clone()));
+        concat(&widened.collect::<Result<Vec<_>>>()?).map(Self::from)
+    }
+
+    pub(super) fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
+        let Narrow { meaning, nulls, distances } = match &self.0 {
+            Form::Narrow(narrow) => narrow,
+            Form::Array(array) if run.len() == array.len() => return Ok(array.clone()),
+            Form::Array(array) => return Ok(array.slice(run.start, run.len())),
+        };
+        let nulls = nulls.as_ref().map(|nulls| nulls.slice(run.start, run.len()));
+        Ok(match meaning {
+            Meaning::Integers(Layout::I16) => Arc::new(Int16Array::new(distances.widen(run), nulls)),
+            Meaning::Integers(Layout::I32) => Arc::new(Int32Array::new(distances.widen(run), nulls)),
+            Meaning::Integers(Layout::I64) => Arc::new(Int64Array::new(distances.widen(run), nulls)),
+            Meaning::Integers(Layout::I128) => Arc::new(Decimal128Array::new(distances.widen(run), nulls)),
+            Meaning::Integers(layout) => unreachable!("{layout:?} is never narrowed"),
+            Meaning::Keys(values) => {
+                let keys = UInt32Array::new(distances.widen(run), nulls);
+                TextDictionary::new(keys, values).map_err(|_| malformed())?.into_array()
+            }
+        })
+    }
+
+    /// The bytes of one value once it is widened. Text counts only as its key or its offset.
+    fn fixed_width(&self) -> usize {
+        match &self.0 {
+            Form::Narrow(Narrow { meaning: Meaning::Integers(layout), .. }) => layout.width().unwrap_or(0),
+            Form::Narrow(_) => size_of::<u32>(),
+            Form::Array(array) => array.data_type().primitive_width().unwrap_or(size_of::<u32>()),
+        }
+    }
+}
+
+impl Narrow {
+    fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<Self> {
+        let mut meaning = &runs[0].0.meaning;
+        for neighbours in runs.windows(2) {
+            let (Meaning::Keys(longest), Meaning::Keys(previous), Meaning::Keys(values)) =
+                (meaning, &neighbours[0].0.meaning, &neighbours[1].0.meaning)
+            else {
+                break;
+            };
+            if Arc::ptr_eq(values.array(), previous.array()) || begins_with(longest, values) {
+                continue;
+            }
+            meaning = begins_with(values, longest).then_some(&neighbours[1].0.meaning)?;
+        }
+        let distances = Distances::join(runs, rows)?;
+        let nulls = copying::join_nulls(runs.iter().map(|(column, run)| (column.nulls.as_ref(), run.clone())), rows);
+        Some(Narrow { meaning: meaning.clone(), nulls, distances })
+    }
+}
+
+/// Whether each key of `start` means the same in `values`, as it does when a vocabulary has grown.
+fn begins_with(values: &DictionaryValues, start: &DictionaryValues) -> bool {
+    let values = values.strings();
+    let start = start.strings();
+    let bytes = start.value_offsets()[0] as usize..start.value_offsets()[start.len()] as usize;
+    values.value_offsets().starts_with(start.value_offsets())
+        && values.value_data()[bytes.clone()] == start.value_data()[bytes]
+}
+
+impl From<Batch> for NarrowBatch {
+    /// Leaves the columns as they are.
+    fn from(batch: Batch) -> Self {
+        let rows = batch.rows();
+        Self { columns: batch.into_columns().into_iter().map(NarrowColumn::from).collect(), rows }
+    }
+}
+
+impl NarrowBatch {
+    /// Each column must have `rows` values.
+    pub fn new(columns: Vec<NarrowColumn>, rows: usize) -> Self {
+        Self { columns, rows }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Copies one or more runs of rows, end to end.
+    pub fn join(runs: &[(&Self, Range<usize>)]) -> Result<Self> {
+        let rows = runs.iter().map(|(_, run)| run.len()).sum();
+        let column = |position: usize| {
+            let runs: Vec<_> = runs.iter().map(|(batch, run)| (&batch.columns[position], run.clone())).collect();
+            NarrowColumn::join(&runs, rows)
+        };
+        Ok(Self { columns: (0..runs[0].0.columns.len()).map(column).collect::<Result<_>>()?, rows })
+    }
+
+    pub fn widen(&self) -> Result<Batch> {
+        self.widen_run(0..self.rows)
+    }
+
+    /// Widens the rows a batch of the usual size at a time, so that each is in the processor's cache when it is used.
+    pub fn into_batches(self) -> impl Iterator<Item = Result<Batch>> {
+        let count = self.rows.div_ceil(BATCH_ROWS).max(self.rows * self.fixed_width() / BATCH_BYTES);
+        let size = self.rows.div_ceil(count.max(1)).next_multiple_of(64).max(1);
+        (0..self.rows).step_by(size).map(move |start| self.widen_run(start..self.rows.min(start + size)))
+    }
+
+    fn widen_run(&self, run: Range<usize>) -> Result<Batch> {
+        let columns = crate::refusable(|| self.columns.iter().map(|column| column.widen(run.clone())).collect());
+        Result::map(columns, |columns| Batch::new(columns, run.len()))
+    }
+
+    /// The bytes of one widened row, without the characters of its strings.
+    pub fn fixed_width(&self) -> usize {
+        self.columns.iter().map(NarrowColumn::fixed_width).sum()
+    }
+
+    /// About the bytes that these rows would take as a flat batch. A key counts as its dictionary's mean string.
+    pub fn flat_bytes(&self) -> usize {
+        let bytes = |column: &NarrowColumn| match &column.0 {
+            Form::Array(array) => flat_bytes(array),
+            Form::Narrow(Narrow { meaning: Meaning::Keys(values), .. }) => {
+                flat_bytes(values.array()) * self.rows / values.array().len()
+            }
+            Form::Narrow(_) => column.fixed_width() * self.rows,
+        };
+        self.columns.iter().map(bytes).sum()
+    }
+
+    /// The memory of a batch that owns its buffers, with their headers. It leaves out [`Self::dictionary_bytes`].
+    pub fn held_bytes(&self) -> usize {
+        let bytes = |column: &NarrowColumn| match &column.0 {
+            Form::Array(array) => TextDictionary::of(array).map_or_else(|| flat_bytes(array), |text| 4 * text.rows()),
+            Form::Narrow(narrow) => narrow.distances.bytes.len() + narrow.nulls.as_ref().map_or(0, |_| self.rows / 8),
+        };
+        self.columns.iter().map(bytes).sum::<usize>() + 192 * (1 + self.columns.len())
+    }
+
+    /// The memory of the dictionaries' values, which other batches may share.
+    pub fn dictionary_bytes(&self) -> usize {
+        let values = self.columns.iter().filter_map(|column| match &column.0 {
+            Form::Array(array) => TextDictionary::of(array).map(TextDictionary::values),
+            Form::Narrow(Narrow { meaning: Meaning::Keys(values), .. }) => Some(values.array()),
+            Form::Narrow(_) => None,
+        });
+        values.map(|values| flat_bytes(values)).sum()
+    }
+}
