@@ -6,6 +6,7 @@
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
 //!        format-version-1          which builds may run on it
 //!        cluster.toml              the configuration with which the host last started
+//!        layout                    the latest layout that it has learned, if that has changed since the founding
 //!        secrets/member.toml       and the secrets
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
@@ -30,7 +31,10 @@ use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
+use protocol::ClusterLayout;
 use trust::{Secrets, SecretsFolder};
+
+use crate::layout_file;
 
 pub const CONFIG_FILE: &str = "cluster.toml";
 const TRASH: &str = "trash";
@@ -74,7 +78,10 @@ pub struct Notes {
 
 /// The folder given to `up`, which holds every host, or to `host`, which holds one.
 pub struct ClusterFolder {
+    /// Amended by `layout`.
     pub config: ClusterConfig,
+    /// The latest that any of these hosts has learned.
+    pub layout: Arc<ClusterLayout>,
     pub secrets: SecretsFolder,
     pub hosts: Vec<(HostId, HostFolder)>,
 }
@@ -88,15 +95,25 @@ impl ClusterFolder {
         crate::folder_version::check(&dir)?;
         let config = read_config(&dir.join(CONFIG_FILE))?;
         let itself = HostFolder(dir.clone());
-        Ok(match config.host_ids().find(|host| itself.belongs_to(&config, *host)) {
-            Some(host) => ClusterFolder { config, secrets: secrets_in(&dir), hosts: vec![(host, itself)] },
+        let amended = layout_file::read(&dir).map_or_else(|| config.clone(), |layout| layout.amend(&config));
+        Ok(match amended.host_ids().find(|host| itself.belongs_to(&amended, *host)) {
+            Some(host) => ClusterFolder::with_hosts(&dir, config, vec![(host, itself)]),
             None => ClusterFolder::with_every_host(&dir, config),
         })
     }
 
     pub fn with_every_host(dir: &Path, config: ClusterConfig) -> ClusterFolder {
         let hosts = config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect();
-        ClusterFolder { config, secrets: secrets_in(dir), hosts }
+        ClusterFolder::with_hosts(dir, config, hosts)
+    }
+
+    fn with_hosts(dir: &Path, file: ClusterConfig, hosts: Vec<(HostId, HostFolder)>) -> ClusterFolder {
+        let learned = hosts.iter().filter_map(|(_, folder)| layout_file::read(&folder.0));
+        let (layout, config) = match learned.max_by_key(|layout| layout.version) {
+            Some(latest) => (latest.layout.clone(), latest.amend(&file)),
+            None => (Arc::new((&file).into()), file),
+        };
+        ClusterFolder { config, layout, secrets: secrets_in(dir), hosts }
     }
 
     pub fn read_secrets(&self) -> io::Result<Secrets> {

@@ -7,6 +7,7 @@ mod folder;
 mod folder_version;
 mod format;
 mod host;
+mod layout_file;
 mod leader;
 mod maintenance;
 mod secrets;

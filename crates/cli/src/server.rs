@@ -13,6 +13,7 @@ use coordinator::{Coordinator, Leadership};
 use interconnect::Network;
 use memory::Broker;
 use model::config::ClusterConfig;
+use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot};
 use nix::sys::signal::Signal;
 use tokio::net::TcpSocket;
@@ -21,6 +22,7 @@ use tracing_subscriber::EnvFilter;
 use trust::Secrets;
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
+use crate::layout_file;
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
@@ -51,7 +53,7 @@ impl Parent {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(std::os::unix::process::parent_id() == self.parent, "the host process has already gone");
         nix::sys::prctl::set_name(c"ledgerline")?;
-        let ClusterFolder { config, secrets, mut hosts } = ClusterFolder::open(&self.dir)?;
+        let ClusterFolder { config, secrets, mut hosts, layout: _ } = ClusterFolder::open(&self.dir)?;
         let (Some((host, folder)), None) = (hosts.pop(), hosts.pop()) else {
             bail!("{} is not a host's folder", self.dir.display());
         };
@@ -68,14 +70,22 @@ pub fn log_to(file: File) {
     subscriber.json().flatten_event(true).with_writer(Arc::new(file)).init();
 }
 
+/// Starts from `config`, and follows whatever the host process learns.
+fn directory_in(folder: &HostFolder, config: Arc<ClusterConfig>) -> Result<Directory> {
+    let directory = Directory::new(config);
+    layout_file::follow(folder.0.clone(), directory.clone())?;
+    Ok(directory)
+}
+
 pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()> {
     let process = Process::Segment(segment);
     let (config, secrets, host, folder) = parent.enrol(process)?;
     let credentials = secrets.credentials(&config)?;
     let dir = folder.dir_of(process);
+    let directory = directory_in(&folder, config)?;
     let runtime = runtime("io", SEGMENT_IO_THREADS).build()?;
     let Err(error) =
-        runtime.block_on(segment::run(segment::Settings { config, credentials, segment, host, slot, dir }));
+        runtime.block_on(segment::run(segment::Settings { directory, credentials, segment, host, slot, dir }));
     abandon(runtime);
     let hint = error.hint.as_ref().map(|hint| format!(". {hint}")).unwrap_or_default();
     folder.record_error(process, &format!("{}{hint}", error.message));
@@ -84,7 +94,9 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
 
 pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let process = Process::Coordinator(id);
-    let (config, secrets, _, folder) = parent.enrol(process)?;
+    let (config, secrets, host, folder) = parent.enrol(process)?;
+    ensure!(config.coordinator_host(id) == host, "coordinator {id} has moved to another host");
+    let directory = directory_in(&folder, config.clone())?;
     let credentials = secrets.credentials(&config)?;
     let dir = folder.dir_of(process);
     let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
@@ -92,7 +104,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         requires_password: config.requires_authentication(),
         bootstrap: secrets.superuser_verifier()?,
     };
-    let console = console::Console::new(config.clone(), id, &secrets)?;
+    let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime("control", CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
@@ -111,7 +123,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
         let shared = config.clone();
         let coordinator =
-            control.spawn(async move { Coordinator::start(shared, credentials, id, &dir).await }).await??;
+            control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_leading(coordinator.clone()));

@@ -111,7 +111,7 @@ pub async fn up(options: &Options) -> Result<Status> {
             machine::check_ports(&cluster.config, *host).await?;
         }
     }
-    if let Some(shortage) = machine::memory_shortage(&cluster.config, cluster.config.host_ids()) {
+    if let Some(shortage) = machine::memory_shortage(&cluster.config, cluster.hosts.iter().map(|(host, _)| *host)) {
         eprintln!("warning: {shortage}");
     }
 
@@ -163,7 +163,7 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     if let [(host, _)] = cluster.hosts[..] {
         bail!("{} belongs to host {} of a cluster; `ledgerline host` starts it", dir.display(), config.host(host).name);
     }
-    agree(dir, "--hosts", options.hosts, config.hosts.len() as u16)?;
+    agree(dir, "--hosts", options.hosts, cluster.hosts.len() as u16)?;
     agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
     agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;
     agree(dir, "--port", options.port, config.hosts[0].port)?;

@@ -23,7 +23,7 @@ pub async fn upgrade(options: &Options) -> Result<()> {
     let dir = std::path::absolute(options.dir())?;
     let maintenance = options.open()?;
     let cluster = &maintenance.cluster;
-    if cluster.hosts.len() != cluster.config.hosts.len() {
+    if cluster.layout.host_ids().any(|host| cluster.host(host).is_none()) {
         bail!("{} holds only one host; docs/deploy.md says how to upgrade real machines", dir.display());
     }
     cluster.hosts.iter().try_for_each(|(host, folder)| folder.check(&cluster.config, *host))?;

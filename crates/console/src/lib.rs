@@ -26,7 +26,7 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use model::CoordinatorId;
-use model::config::ClusterConfig;
+use model::directory::Directory;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -41,19 +41,20 @@ const MOST_REQUEST_BYTES: usize = 16 << 10;
 
 /// One coordinator's console.
 pub struct Console {
-    config: Arc<ClusterConfig>,
+    directory: Directory,
     tls: Option<TlsAcceptor>,
     database: Database,
     pre_auth: PreAuthQueue,
 }
 
 impl Console {
-    pub fn new(config: Arc<ClusterConfig>, me: CoordinatorId, secrets: &Secrets) -> io::Result<Console> {
+    pub fn new(directory: Directory, me: CoordinatorId, secrets: &Secrets) -> io::Result<Console> {
+        let config = directory.current();
         Ok(Console {
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             database: Database::new(&config, me, secrets)?,
             pre_auth: PreAuthQueue::new(MOST_CONNECTIONS, PATIENCE),
-            config,
+            directory,
         })
     }
 

@@ -63,7 +63,8 @@ impl Console {
     }
 
     async fn route(&self, request: &Parts) -> Result<Response, Refusal> {
-        if !self.config.requires_authentication() && !is_addressed_to_loopback(request) {
+        let config = self.directory.current();
+        if !config.requires_authentication() && !is_addressed_to_loopback(request) {
             return Err(Refusal(StatusCode::FORBIDDEN, "this console answers only at a loopback address".to_owned()));
         }
         let path = request.uri.path();
@@ -73,12 +74,12 @@ impl Console {
         if path.starts_with("/api/") && !request.headers.contains_key(API_HEADER) {
             return Err(Refusal(StatusCode::FORBIDDEN, format!("the API needs the header {API_HEADER}")));
         }
-        let log_in = async || self.database.open(&Login::of(&request.headers, &self.config)?).await;
+        let log_in = async || self.database.open(&Login::of(&request.headers, &config)?).await;
         let json = match (&request.method, &path.split('/').collect::<Vec<_>>()[..]) {
             (&Method::GET, ["", "metrics"]) => {
                 return Ok(content(metrics::CONTENT_TYPE, metrics::scrape(&log_in().await?).await?));
             }
-            (&Method::GET, ["", "api", "overview"]) => api::overview(&log_in().await?, &self.config).await?,
+            (&Method::GET, ["", "api", "overview"]) => api::overview(&log_in().await?, &config).await?,
             (&Method::GET, ["", "api", "queries", id]) if let Ok(id) = id.parse() => {
                 api::query(&log_in().await?, id).await?
             }

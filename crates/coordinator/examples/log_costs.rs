@@ -23,7 +23,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for id in config.coordinator_ids() {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (credentials, dir) = (Credentials::new(config.cluster_id, b"key", None), dir.path().join(id.to_string()));
-        let coordinator = runtime.block_on(Coordinator::start(config.clone(), credentials, id, &dir))?;
+        let directory = model::directory::Directory::new(config.clone());
+        let coordinator = runtime.block_on(Coordinator::start(config.clone(), directory, credentials, id, &dir))?;
         coordinators.push((coordinator, runtime));
     }
     Builder::new_current_thread().enable_all().build()?.block_on(async {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::config::{ClusterConfig, ConfigDigest};
+use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
 use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
@@ -31,6 +31,8 @@ pub struct Assignment {
     pub copies: Vec<(SegmentId, Slot)>,
     /// The cluster version.
     pub version: FormatVersion,
+    /// `None` while the layout is the one that the cluster was founded with.
+    pub layout_version: Option<u64>,
 }
 
 /// Waits until a host's assignment is other than `known`.
@@ -131,11 +133,11 @@ impl Roster {
     }
 
     /// For when there is no leader to ask: the latest that any of these coordinators' folders has.
-    pub fn last_known(config: &ClusterConfig, dirs: impl Iterator<Item = PathBuf>) -> Roster {
+    pub fn last_known(layout: &ClusterLayout, dirs: impl Iterator<Item = PathBuf>) -> Roster {
         let latest = dirs.filter_map(|dir| Roster::read(&dir)).max_by_key(|roster| roster.epoch);
-        let fits = |copy: &CopyStatus| usize::from(copy.place.host.0) < config.hosts.len();
+        let fits = |copy: &CopyStatus| layout.has_host(copy.place.host);
         let latest = latest.filter(|roster| roster.copies.iter().all(fits));
-        latest.unwrap_or_else(|| Roster::of(&ClusterState::new(config.into())))
+        latest.unwrap_or_else(|| Roster::of(&ClusterState::new(layout.clone())))
     }
 
     /// Whether every segment has both members up.
@@ -171,8 +173,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
                 return Ok(None);
             }
             // A raise alone does not end this wait, but a host asks afresh every few seconds.
-            let assignment =
-                |state: &ClusterState| Assignment { copies: state.copies_on(host), version: state.version() };
+            let assignment = |state: &ClusterState| Assignment {
+                copies: state.copies_on(host),
+                version: state.version(),
+                layout_version: Some(state.layout_version()).filter(|version| *version > FOUNDING_LAYOUT_VERSION),
+            };
             leader.while_leading(leader.membership_where(|state| Some(assignment(state)) != known)).await?;
             leader.confirm().await?;
             Ok(Some(assignment(&leader.applied().state)))

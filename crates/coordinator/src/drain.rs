@@ -67,23 +67,24 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 }
 
 async fn leader_for(coordinator: &Coordinator, config_digest: ConfigDigest, host: HostId) -> Result<Arc<Leader>> {
-    let config = coordinator.config();
-    if config_digest != config.digest() || usize::from(host.0) >= config.hosts.len() {
-        return Err(SqlError::corrupted("the cluster has no such host"));
+    let no_such_host = || SqlError::corrupted("the cluster has no such host");
+    if config_digest != coordinator.config().digest() {
+        return Err(no_such_host());
     }
-    Ok(coordinator.leader_here().await)
+    let leader = coordinator.leader_here().await;
+    if leader.layout().has_host(host) { Ok(leader) } else { Err(no_such_host()) }
 }
 
 impl Leader {
     async fn drain(&self, host: HostId) -> Result<Vec<String>> {
-        let config = &self.log.peers.config;
+        let layout = self.layout();
         let refusal = |reason: String| Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
         match self.applied().state.draining() {
-            _ if config.hosts.len() < 3 => {
+            _ if layout.host_count() < 3 => {
                 return refusal("a cluster of two hosts cannot do without either, so it cannot be drained".into());
             }
             Some(other) if other != host => {
-                return refusal(format!("{} is draining, and only one host may at a time", config.host(other).name));
+                return refusal(format!("{} is draining, and only one host may at a time", layout.host(other).name));
             }
             Some(_) => {}
             None => self.decree(Command::Drain(host)).await?,
@@ -112,9 +113,11 @@ impl Leader {
             obstacles.push("clients of its coordinator are still in transactions".into());
         }
         // A coordinator that restarts must hear from both of the others, and meanwhile they are the majority.
+        let layout = self.layout();
+        let has_coordinator = peers.config.coordinator_ids().any(|id| layout.coordinator_host(id) == host);
         for standby in peers.others().filter(|standby| !self.is_on_draining_host(*standby)) {
-            if peers.config.coordinators_on(host).next().is_some() && !self.hears_from(standby).await {
-                let name = &peers.config.host(peers.config.coordinator_host(standby)).name;
+            if has_coordinator && !self.hears_from(standby).await {
+                let name = &layout.host(layout.coordinator_host(standby)).name;
                 obstacles.push(format!("the coordinator on {name} does not answer"));
             }
         }

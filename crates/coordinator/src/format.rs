@@ -13,6 +13,7 @@ use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, Copy
 use crate::drain::{Drain, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
+use crate::layout::GetLayout;
 use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
 use model::version::FormatVersion;
 
@@ -75,8 +76,9 @@ model::formats! {
 
     call Drain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     call Undrain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
-    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
+    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion, 2 => layout_version: Option<u64> }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
+    call GetLayout {}
 }

@@ -50,7 +50,7 @@ pub fn serve(peers: &Arc<Peers>) {
     peers.network.handle(move |RelayHeartbeats(relayed)| {
         let peers = shared.clone();
         async move {
-            let config = &peers.config;
+            let config = peers.directory.current();
             if !relayed.iter().all(|(place, _)| config.has_slot(place.host, place.slot)) {
                 return Err(SqlError::corrupted("a heartbeat is addressed to a place that the cluster does not have"));
             }

@@ -49,6 +49,8 @@ pub struct Leader {
     pub(crate) locks: LockManager,
     /// Lets one compaction at a time work on a table.
     pub(crate) compactions: LockManager,
+    /// Held from the checks of a change of layout until it has been applied.
+    pub(crate) changing_layout: tokio::sync::Mutex<()>,
     /// Follows the state's epoch, for those who need not wake at every commit.
     pub(crate) epoch: watch::Sender<Epoch>,
     confirmations: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -94,6 +96,7 @@ impl Leader {
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
             locks: LockManager::default(),
             compactions: LockManager::default(),
+            changing_layout: tokio::sync::Mutex::default(),
             epoch,
             confirmations,
             has_majority: watch::Sender::new(true),

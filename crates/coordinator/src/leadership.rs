@@ -11,13 +11,14 @@ use std::sync::Arc;
 use interconnect::{Credentials, Network};
 use model::call::Address;
 use model::config::ClusterConfig;
+use model::directory::Directory;
 use model::{CoordinatorId, SqlError, SqlState, Term};
 use tokio::sync::{SetOnce, watch};
 
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
-use crate::{ClientLease, Leader, cluster_status, drain, handover, version};
+use crate::{ClientLease, Leader, cluster_status, drain, handover, layout, version};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -39,13 +40,16 @@ pub enum Leadership {
 
 impl Coordinator {
     /// Opens the log in `dir`, listens, and joins the others in the background. All of its work stays on this runtime.
+    ///
+    /// `config` says where this coordinator is, and `directory` where the others are.
     pub async fn start(
         config: Arc<ClusterConfig>,
+        directory: Directory,
         credentials: Credentials,
         me: CoordinatorId,
         dir: &Path,
     ) -> io::Result<Arc<Coordinator>> {
-        let peers = Arc::new(Peers { me, network: Network::new(credentials), config });
+        let peers = Arc::new(Peers { me, network: Network::new(credentials), config, directory });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
         let handovers = Handovers::new();
@@ -54,6 +58,7 @@ impl Coordinator {
             Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients: Arc::default(), failure });
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
+        layout::serve(&peers.network, &coordinator);
         version::serve(&peers.network, &coordinator);
         handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
@@ -80,8 +85,9 @@ impl Coordinator {
         self.peers.me
     }
 
-    pub fn config(&self) -> &Arc<ClusterConfig> {
-        &self.peers.config
+    /// The configuration, amended by the latest layout that this host has learned.
+    pub fn config(&self) -> Arc<ClusterConfig> {
+        self.peers.directory.current()
     }
 
     pub fn leadership(&self) -> Leadership {

@@ -10,6 +10,7 @@
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
+//! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
@@ -29,6 +30,7 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
+mod layout;
 mod leader;
 mod leadership;
 mod locks;
@@ -45,6 +47,7 @@ pub use cluster_status::{
 };
 pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
+pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use locks::HeldLocks;

@@ -92,16 +92,17 @@ impl Leader {
         objection: impl Fn(C::Reply) -> Option<String>,
     ) -> Result<()> {
         let peers = &self.log.peers;
+        let layout = self.layout();
         let ask = async |host| {
-            let address = peers.config.host_process_address(host);
+            let address = layout.host_process_address(host, &peers.config);
             let objection = match timeout(HOST_PATIENCE, peers.network.call(&address, call)).await {
                 Ok(Ok(reply)) => objection(reply)?,
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "it does not answer".to_owned(),
             };
-            Some(format!("{}: {objection}", peers.config.host(host).name))
+            Some(format!("{}: {objection}", layout.host(host).name))
         };
-        let objections: Vec<_> = join_all(peers.config.host_ids().map(ask)).await.into_iter().flatten().collect();
+        let objections: Vec<_> = join_all(layout.host_ids().map(ask)).await.into_iter().flatten().collect();
         if objections.is_empty() {
             return Ok(());
         }

@@ -58,8 +58,10 @@ async fn ask_hosts(
     dispatcher: &Dispatcher,
     leader: &LeaderHandle,
 ) -> Result<Vec<HostFiles>> {
-    let config = &dispatcher.config;
-    let with_folder = config.host_ids().filter(|&host| config.load_folder_of(host).is_some());
+    // The layout is read first, so that the configuration has all of its hosts.
+    let layout = leader.layout();
+    let config = &leader.config();
+    let with_folder = layout.host_ids().filter(|&host| config.load_folder_of(host).is_some());
     let mut hosts: BTreeMap<HostId, Vec<_>> = with_folder.map(|host| (host, Vec::new())).collect();
     if hosts.is_empty() {
         return Err(copy::no_load_folder());

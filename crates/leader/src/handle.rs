@@ -7,8 +7,9 @@ use admission::{Admission, Demand, MemoryRetryPermit, Ticket};
 use coordinator::{History, Leader, Roster, Route, Snapshot, Transaction};
 use model::call::Address;
 use model::catalog::{Numbering, Table};
+use model::config::ClusterConfig;
 use model::{QueryId, Result, SegmentId, Term, TxnId};
-use protocol::{ClusterLayout, Place, TxnStatus};
+use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
 
 /// The leader of one term. The methods that only pass a call on are documented at [`Leader`] and [`Admission`].
 #[derive(Clone)]
@@ -96,6 +97,15 @@ impl LeaderHandle {
 
     pub fn layout(&self) -> Arc<ClusterLayout> {
         self.leader.layout()
+    }
+
+    /// The configuration with the hosts and coordinators that the log has now.
+    pub fn config(&self) -> ClusterConfig {
+        self.leader.config()
+    }
+
+    pub async fn change_layout(&self, change: LayoutChange) -> Result<()> {
+        self.leader.change_layout(change).await
     }
 
     pub fn address_of(&self, place: Place) -> Address {

@@ -23,10 +23,10 @@
 //! | 9 and up | one [`Slot`] for each segment copy that the host may be given          |
 //!
 //! The file says how to found the cluster and how to find it. Once it is founded, its hosts, the homes of its segments
-//! and the hosts of its coordinators are state in the coordinators' log.
+//! and the hosts of its coordinators are state in the coordinators' log. The file stays as it was, and processes work
+//! with a copy in memory that is [amended](ClusterConfig::amended) by the latest layout that their host has learned.
 //!
-//! Invariant: the address of every host that it names is a function of this file alone, so no process has to discover
-//! another.
+//! Invariant: amending changes neither the digest, nor the id of a host, nor any protection.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -39,6 +39,8 @@ use crate::{ByteSize, ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, 
 
 /// Two cannot tell a crash from a partition.
 pub const COORDINATORS: usize = 3;
+
+pub const FOUNDING_LAYOUT_VERSION: u64 = 1;
 
 const PORTS_PER_COORDINATOR: u16 = 4;
 const HOST_PROCESS_OFFSET: u16 = 2 * PORTS_PER_COORDINATOR;
@@ -81,6 +83,27 @@ pub struct ClusterConfig {
     /// The names of the hosts that run them.
     pub coordinators: Vec<String>,
     pub hosts: Vec<HostConfig>,
+    /// `None` if this is just what the file says.
+    #[serde(skip)]
+    pub amendment: Option<Amendment>,
+}
+
+/// What an amended configuration knows besides its hosts and coordinators.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Amendment {
+    founding_digest: ConfigDigest,
+    layout_version: u64,
+    generations: Generations,
+}
+
+/// How many times each coordinator has moved. It tells a coordinator from the process that it replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Generations(pub [u32; COORDINATORS]);
+
+impl Generations {
+    pub fn of(self, coordinator: CoordinatorId) -> u32 {
+        self.0[usize::from(coordinator.0)]
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,8 +119,8 @@ pub struct HostConfig {
     pub load_folder: Option<PathBuf>,
 }
 
-/// A digest of the settings that give processes their identities, which they need before they can read the log: a host
-/// or a coordinator is its position in the file, and `segments_per_host` gives its slots. Addresses, ports and memory
+/// A digest of the settings that the cluster was founded with, which processes need before they can read the log: a
+/// founding host is its position in the file, and `segments_per_host` gives its slots. Addresses, ports and memory
 /// may differ between machines and between starts, but this may not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConfigDigest(pub(crate) u64);
@@ -119,6 +142,7 @@ impl ClusterConfig {
             internal_tls: None,
             coordinators: (0..COORDINATORS).map(|index| format!("h{}", index % usize::from(hosts.max(1)))).collect(),
             hosts: Vec::new(),
+            amendment: None,
         };
         config.validate_segments_per_host()?;
         for index in 0..hosts {
@@ -141,7 +165,49 @@ impl ClusterConfig {
         Ok(config)
     }
 
+    /// This configuration with a layout's hosts and coordinators. A host that it has already keeps its address, since
+    /// a file may give another one on this machine.
+    pub fn amended(
+        &self,
+        layout_version: u64,
+        hosts: impl Iterator<Item = HostConfig>,
+        coordinators: &[HostId],
+        generations: Generations,
+    ) -> ClusterConfig {
+        let mut amended = ClusterConfig {
+            authentication: Some(self.requires_authentication()),
+            client_tls: Some(self.encrypts_clients()),
+            internal_tls: Some(self.encrypts_internally()),
+            amendment: Some(Amendment { founding_digest: self.digest(), layout_version, generations }),
+            ..self.clone()
+        };
+        amended.hosts.extend(hosts.skip(self.hosts.len()));
+        amended.coordinators = coordinators.iter().map(|host| amended.host(*host).name.clone()).collect();
+        amended
+    }
+
+    /// The version of the layout that this describes. The file describes the first.
+    pub fn layout_version(&self) -> u64 {
+        self.amendment.as_ref().map_or(FOUNDING_LAYOUT_VERSION, |amendment| amendment.layout_version)
+    }
+
+    pub fn generations(&self) -> Generations {
+        self.amendment.as_ref().map(|amendment| amendment.generations).unwrap_or_default()
+    }
+
+    /// Fails if the file could not have had this host too.
+    pub fn check_new_host(&self, host: HostConfig) -> Result<()> {
+        let mut grown = self.clone();
+        grown.hosts.push(host);
+        grown.validate_hosts()?;
+        if self.is_on_loopback() && !grown.is_on_loopback() {
+            return Err(invalid("a cluster that listens on loopback cannot be reached by a host beyond it"));
+        }
+        Ok(())
+    }
+
     pub fn to_toml(&self) -> Result<String> {
+        assert!(self.amendment.is_none(), "an amended configuration would found another cluster");
         toml::to_string(self).map_err(|error| invalid(error.to_string()))
     }
 
@@ -236,6 +302,9 @@ impl ClusterConfig {
     }
 
     pub fn digest(&self) -> ConfigDigest {
+        if let Some(amendment) = &self.amendment {
+            return amendment.founding_digest;
+        }
         let hosts: Vec<_> = self.hosts.iter().map(|host| host.name.as_str()).collect();
         let text = format!("{} {} {}", self.segments_per_host, self.coordinators.join(","), hosts.join(","));
         ConfigDigest(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))

@@ -4,7 +4,7 @@ use arrow::array::{Array, StringArray};
 use roaring::RoaringBitmap;
 
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
-use crate::config::ConfigDigest;
+use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
 use crate::error::{Fields, Retry, SqlError, SqlState};
 use crate::ids::{QueryId, Site};
@@ -19,6 +19,7 @@ use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, 
 crate::formats! {
     newtype ByteSize(u64)
     newtype ConfigDigest(u64)
+    newtype Generations([u32; COORDINATORS])
     newtype SqlState([u8; 5])
     newtype SqlError(Box<Fields>)
 

@@ -9,6 +9,7 @@ pub mod codec;
 pub mod config;
 pub mod copying;
 pub mod dictionary;
+pub mod directory;
 pub mod distribution;
 mod error;
 mod format;

@@ -22,6 +22,8 @@ pub struct FormatVersion(pub u16);
 impl FormatVersion {
     /// Release 0.1.
     pub const FIRST: FormatVersion = FormatVersion(1);
+    /// The release after 0.1.
+    pub const SECOND: FormatVersion = FormatVersion(2);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -34,7 +36,7 @@ impl Default for FormatVersion {
 }
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
-const NEWEST: FormatVersion = FormatVersion::FIRST;
+const NEWEST: FormatVersion = FormatVersion::SECOND;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };

@@ -17,7 +17,6 @@ use futures::{StreamExt, TryStreamExt};
 use interconnect::Network;
 use leader::{CopyStatus, LeaderHandle};
 use model::call::{Address, Call};
-use model::config::ClusterConfig;
 use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
@@ -68,7 +67,6 @@ impl TableSize {
 pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
-    pub config: Arc<ClusterConfig>,
     pub(crate) network: Arc<Network>,
     /// The coordinator that this process is.
     coordinator: CoordinatorId,
@@ -80,11 +78,10 @@ impl Monitor {
     pub fn new(
         dispatcher: Arc<Dispatcher>,
         network: Arc<Network>,
-        config: Arc<ClusterConfig>,
         coordinator: CoordinatorId,
     ) -> Monitor {
         let sessions = SessionRegistry::default();
-        Monitor { sessions, dispatcher, config, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
+        Monitor { sessions, dispatcher, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
     }
 
     async fn ask<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
@@ -93,7 +90,7 @@ impl Monitor {
 
     /// The coordinators, and then the copies in the order of their segments.
     pub async fn processes(&self, leader: &LeaderHandle) -> Vec<Process> {
-        let config = &self.config;
+        let config = &leader.config();
         let coordinators = config.coordinator_ids().map(|id| async move {
             Process {
                 kind: ProcessKind::Coordinator { id, leads: id == self.coordinator },

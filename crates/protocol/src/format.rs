@@ -14,6 +14,7 @@ use roaring::RoaringBitmap;
 
 use crate::lineage::Lineage;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+use crate::layout::VersionedLayout;
 use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
@@ -25,7 +26,10 @@ model::formats! {
         0 => hosts: Vec<Host>,
         1 => homes: Vec<[Place; 2]>,
         2 => coordinators: Vec<HostId>,
+        3 => generations: Option<model::config::Generations>,
     }
+
+    struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }
 
     struct Host {
         0 => name: String,

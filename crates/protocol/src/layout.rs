@@ -6,9 +6,10 @@
 //! Invariant: every layout in the log passes [`ClusterLayout::validate`].
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use model::call::Address;
-use model::config::{COORDINATORS, ClusterConfig};
+use model::config::{COORDINATORS, ClusterConfig, Generations, HostConfig};
 use model::{CoordinatorId, HostId, Result, SegmentId, Slot, SqlError, SqlState};
 
 use crate::Place;
@@ -21,6 +22,35 @@ pub struct ClusterLayout {
     pub(crate) homes: Vec<[Place; 2]>,
     /// The host of each coordinator.
     pub(crate) coordinators: Vec<HostId>,
+    /// `None` until a coordinator has moved.
+    pub(crate) generations: Option<Generations>,
+}
+
+/// A layout that the log has committed. Of two, the one with the higher version is the later.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VersionedLayout {
+    pub version: u64,
+    pub layout: Arc<ClusterLayout>,
+}
+
+impl VersionedLayout {
+    /// Returns `config` with this layout's hosts and coordinators.
+    pub fn amend(&self, config: &ClusterConfig) -> ClusterConfig {
+        let layout = &self.layout;
+        let hosts = layout.hosts.iter().map(HostConfig::from);
+        config.amended(self.version, hosts, &layout.coordinators, layout.generations())
+    }
+
+    /// For one that comes from a disk or from another process.
+    pub fn is_valid(&self) -> bool {
+        self.layout.validate().is_ok()
+    }
+}
+
+impl From<&Host> for HostConfig {
+    fn from(host: &Host) -> HostConfig {
+        HostConfig { name: host.name.clone(), address: host.address.clone(), port: host.port, load_folder: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +99,7 @@ impl ClusterLayout {
             hosts: (0..hosts).map(host).collect(),
             homes: (0..hosts * segments_per_host).map(homes).collect(),
             coordinators: (0..COORDINATORS as u16).map(|id| HostId(id % hosts)).collect(),
+            generations: None,
         }
     }
 
@@ -114,6 +145,15 @@ impl ClusterLayout {
 
     pub fn coordinator_host(&self, coordinator: CoordinatorId) -> HostId {
         self.coordinators[usize::from(coordinator.0)]
+    }
+
+    pub fn generations(&self) -> Generations {
+        self.generations.unwrap_or_default()
+    }
+
+    pub fn active_host_named(&self, name: &str) -> Result<HostId> {
+        let found = self.host_ids().find(|host| self.host(*host).name == name);
+        found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("there is no host named \"{name}\"")))
     }
 
     /// Where the copy at a place listens.

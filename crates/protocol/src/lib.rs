@@ -31,7 +31,7 @@ mod timing;
 mod write_gate;
 
 pub use failure_detector::{FailureDetector, PROBE_SILENCE, Penalty};
-pub use layout::{ClusterLayout, Host};
+pub use layout::{ClusterLayout, Host, VersionedLayout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};

@@ -38,7 +38,7 @@ use futures::TryFutureExt;
 use interconnect::{Credentials, Network};
 use memory::Broker;
 use model::call::Call;
-use model::config::ClusterConfig;
+use model::directory::Directory;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Compact, Heartbeat, Place, Prepare};
 use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
@@ -51,7 +51,7 @@ use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
 
 pub struct Settings {
-    pub config: Arc<ClusterConfig>,
+    pub directory: Directory,
     pub credentials: Credentials,
     pub segment: SegmentId,
     pub host: HostId,
@@ -62,10 +62,11 @@ pub struct Settings {
 
 /// Serves until the disk fails. The process should then exit, so that its host starts it afresh.
 pub async fn run(settings: Settings) -> Result<Infallible> {
-    let Settings { config, credentials, segment, host, slot, dir } = settings;
+    let Settings { directory, credentials, segment, host, slot, dir } = settings;
+    let config = directory.current();
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     let network = Network::new(credentials);
-    let server = Server::open(&config, segment, Place { host, slot }, &dir, &network)?;
+    let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
 

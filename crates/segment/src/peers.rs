@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interconnect::{CallError, Network};
-use model::call::{Call, Lane};
-use model::config::ClusterConfig;
+use model::call::{Address, Call, Lane};
+use model::directory::Directory;
 use model::{Result, SegmentId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Member, Place, Replica};
@@ -74,7 +74,7 @@ pub async fn read_log(store: Arc<Store>, call: ReadLog) -> Result<Bytes> {
 }
 
 pub struct Peers {
-    config: Arc<ClusterConfig>,
+    directory: Directory,
     segment: SegmentId,
     network: Arc<Network>,
     replica: watch::Receiver<Replica>,
@@ -88,12 +88,12 @@ impl Peers {
     }
 
     pub fn new(
-        config: Arc<ClusterConfig>,
+        directory: Directory,
         segment: SegmentId,
         network: Arc<Network>,
         replica: watch::Receiver<Replica>,
     ) -> Peers {
-        Peers { config, segment, network, replica, silent: Mutex::default() }
+        Peers { directory, segment, network, replica, silent: Mutex::default() }
     }
 
     /// Members first, but last any that was silent lately, so that a paused copy does not cost a timeout for each file.
@@ -105,17 +105,22 @@ impl Peers {
         places
     }
 
-    pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
-        if !self.config.has_slot(place.host, place.slot) {
-            return Err(CallError::Lost(format!("this host's configuration file has no address for {place:?}")));
+    /// A heartbeat may name a new host a moment before the directory has it.
+    fn address_of(&self, place: Place) -> Result<Address, CallError> {
+        let config = self.directory.current();
+        if !config.has_slot(place.host, place.slot) {
+            return Err(CallError::Lost(format!("this host has not learned the address of {place:?}")));
         }
-        self.network.call(&self.config.slot_address(place.host, place.slot), call).await
+        Ok(config.slot_address(place.host, place.slot))
+    }
+
+    pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
+        self.network.call(&self.address_of(place)?, call).await
     }
 
     /// Whether any part of a file or a manifest has arrived within the last `period`.
     pub fn is_receiving(&self, period: Duration) -> bool {
-        self.places().into_iter().any(|place| {
-            let address = self.config.slot_address(place.host, place.slot);
+        self.places().into_iter().filter_map(|place| self.address_of(place).ok()).any(|address| {
             [Lane::Log, Lane::Files].into_iter().any(|lane| self.network.is_receiving(&address, lane, period))
         })
     }
@@ -171,7 +176,7 @@ impl Peers {
 
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
     async fn read<C: Call<Reply = Bytes>>(&self, place: Place, lane: Lane, call: &C) -> Result<Bytes> {
-        let address = self.config.slot_address(place.host, place.slot);
+        let address = self.address_of(place).map_err(|error| SqlError::interrupted(error.to_string()))?;
         // A reply that is given up still crosses the link, and would hold up the next attempt in its turn.
         let silence = async {
             sleep(READ_SILENCE).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use interconnect::Network;
-use model::config::ClusterConfig;
+use model::directory::Directory;
 use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
 use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
@@ -49,14 +49,15 @@ pub struct Server {
 
 impl Server {
     pub fn open(
-        config: &Arc<ClusterConfig>,
+        directory: &Directory,
         segment: SegmentId,
         place: Place,
         dir: &Path,
         network: &Arc<Network>,
     ) -> Result<Arc<Server>> {
+        let config = directory.current();
         let replica = watch::Sender::new(nobody_at(place));
-        let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
+        let peers = Arc::new(Peers::new(directory.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
         let (probes, traffic, lags, stalls, sample_is_sound, untidy) = Default::default();

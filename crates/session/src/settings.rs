@@ -116,6 +116,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
+    setting("ledgerline.table_partitions", "1", Kind::Integer(1, 10)),
     setting("ledgerline.table_segments", "0", Kind::Integer(0, u16::MAX as i64)),
 ];
 
@@ -290,6 +291,11 @@ impl Settings {
     /// The most segments that a new table may lie on, as if the cluster had grown since it was made.
     pub(crate) fn table_segments(&self) -> Option<u16> {
         self.text("ledgerline.table_segments").parse().ok().filter(|segments| *segments > 0)
+    }
+
+    /// How many partitions a new table has, if it can have several. SQL has no syntax for them yet.
+    pub(crate) fn table_partitions(&self) -> u32 {
+        self.text("ledgerline.table_partitions").parse().unwrap_or(1)
     }
 
     pub(crate) fn planner_options(&self) -> planner::Options {

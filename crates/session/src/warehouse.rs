@@ -39,8 +39,8 @@ impl Warehouse {
     ) -> Arc<Warehouse> {
         let parse_queue = ParseQueue::new(config.coordinator_memory.bytes());
         let locator = Arc::new(Locator::new(coordinator, &config));
-        let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config.clone(), address));
-        let monitor = Arc::new(Monitor::new(dispatcher.clone(), network, config, locator.coordinator().id()));
+        let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
+        let monitor = Arc::new(Monitor::new(dispatcher.clone(), network, locator.coordinator().id()));
         monitor::serve_status(&monitor, locator.clone(), broker.clone());
         Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry, tidied_term: AtomicU64::new(0) })
     }

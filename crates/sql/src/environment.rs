@@ -24,6 +24,10 @@ pub trait Environment {
     fn segments(&self) -> u16;
     /// How many of them a new table lies on.
     fn new_table_segments(&self) -> u16;
+    /// How many partitions a new table is given. Only tests ask for more than one.
+    fn new_table_partitions(&self) -> u32 {
+        1
+    }
     fn numbering(&self) -> &Numbering;
     /// Random bytes, to hash a password with.
     fn fresh_salt(&self) -> Salt;

@@ -1,6 +1,6 @@
 //! The host process: starts, restarts and stops the processes of one machine.
 //!
-//! It decides nothing. The configuration says whether it has a coordinator, and the leader says which segment copies it
+//! It decides nothing. The layout says whether it has a coordinator, and the leader says which segment copies it
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
@@ -8,6 +8,7 @@
 //! The first alone would not do, since coordinators that were restored from a backup have never heard of a later copy.
 
 mod child;
+mod discovery;
 pub mod machine;
 
 use std::collections::BTreeMap;
@@ -22,13 +23,15 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
-use model::{HostId, SegmentId, Slot, SqlError, version};
+use model::directory::Directory;
+use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
 use nix::sys::stat::{Mode, umask};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
+use self::discovery::Discovery;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
-use crate::{folder_version, leader, secrets, server};
+use crate::{folder_version, layout_file, leader, secrets, server};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
@@ -49,9 +52,12 @@ pub struct Options {
     /// The file that all the cluster's machines share
     #[arg(long)]
     config: PathBuf,
-    /// This machine's name in that file
+    /// This machine's name in that file, or the name under which it was added
     #[arg(long)]
     name: String,
+    /// If the file has no such name, wait until `gp_add_host` has added it to the running cluster
+    #[arg(long)]
+    join: bool,
     /// Where this machine keeps all of its state
     #[arg(long)]
     dir: PathBuf,
@@ -65,11 +71,18 @@ pub struct Options {
 
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
-    let Options { config: config_file, name, dir, secrets, overcommit } = options;
+    let Options { config: config_file, name, join, dir, secrets, overcommit } = options;
     folder_version::check(&dir)?;
-    let config = read_config(&config_file)?;
-    let host = config.host_named(&name)?;
+    let file = read_config(&config_file)?;
     let folder = HostFolder(std::path::absolute(dir)?);
+    let mut layout = layout_file::read(&folder.0);
+    if join && layout.is_none() && file.host_named(&name).is_err() {
+        let secrets = secrets::for_host(secrets.clone(), &config_file, &file, &folder)?;
+        println!("Waiting until the cluster has a host named {name}.");
+        layout = Some(discovery::await_being_added(&Network::new(secrets.credentials(&file)?), &file, &name).await);
+    }
+    let config = layout.as_ref().map_or_else(|| file.clone(), |layout| layout.amend(&file));
+    let host = config.host_named(&name)?;
     folder.check(&config, host)?;
     if let Some(pid) = folder.pid_of(Process::Host) {
         bail!("host {name} is already running (pid {pid})");
@@ -77,7 +90,7 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(shortage) = machine::memory_shortage(&config, [host].into_iter()).filter(|_| !overcommit) {
         bail!("{shortage}; lower segment_memory or segments_per_host");
     }
-    let secrets = secrets::for_host(secrets, &config_file, &config, &folder)?;
+    let secrets = secrets::for_host(secrets, &config_file, &file, &folder)?;
     machine::check_ports(&config, host).await?;
     machine::raise_open_file_limit()?;
 
@@ -86,7 +99,8 @@ pub async fn run(options: Options) -> Result<()> {
     folder.claim(&config, host)?;
     folder.occupy(Process::Host)?;
     secrets.write(&secrets_in(&folder.0).member_file()).context("cannot keep a copy of the secrets")?;
-    write_config(&folder.0, &config)?;
+    write_config(&folder.0, &file)?;
+    layout.iter().try_for_each(|layout| layout_file::write(&folder.0, layout)).context("cannot record the layout")?;
     server::log_to(folder.open_log(Process::Host)?);
     tracing::info!("host {name} of cluster {} is starting", config.cluster_id);
 
@@ -98,20 +112,21 @@ pub async fn run(options: Options) -> Result<()> {
     });
     answer_about_versions(&network, &config, &folder);
     let address = config.host_process_address(host);
+    let directory = Directory::new(Arc::new(config));
+    let discovery = Discovery { network: network.clone(), directory, dir: folder.0.clone() };
+    discovery.serve();
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 
     println!("Host {name} is running. Its logs are in {}.", folder.0.join("logs").display());
 
-    let start = |id| Child::start(&folder, Process::Coordinator(id), vec!["coordinator".into(), format!("--id={id}")]);
-    let coordinators: Vec<_> = config.coordinators_on(host).map(start).collect();
     tokio::spawn(keep_logs_short(folder.clone()));
-    let mut copies = Copies { folder, running: BTreeMap::new() };
+    let mut children = Children { folder, coordinators: BTreeMap::new(), running: BTreeMap::new() };
     tokio::select! {
-        followed = copies.follow_the_leader(&network, &config, host) => followed?,
+        followed = children.follow_the_leader(&discovery, host) => followed?,
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");
-    let children = coordinators.into_iter().chain(copies.running.into_values());
+    let children = children.coordinators.into_values().chain(children.running.into_values());
     join_all(children.map(Child::stop)).await;
     Ok(())
 }
@@ -148,17 +163,23 @@ pub async fn told_to_stop() -> std::io::Result<()> {
     }
 }
 
-/// The segment copies on this host.
-struct Copies {
+/// The coordinators and segment copies on this host.
+struct Children {
     folder: HostFolder,
+    /// Each with its generation, since one that has moved away and back must start afresh.
+    coordinators: BTreeMap<(CoordinatorId, u32), Child>,
     running: BTreeMap<(SegmentId, Slot), Child>,
 }
 
-impl Copies {
-    async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
-        let mut question = AwaitAssignment { host, config_digest: config.digest(), known: None };
+impl Children {
+    async fn follow_the_leader(&mut self, discovery: &Discovery, host: HostId) -> Result<()> {
+        let Discovery { network, directory, .. } = discovery;
+        let mut question = AwaitAssignment { host, config_digest: directory.current().digest(), known: None };
         loop {
-            // Only an answer interrupts a deletion, which may first have a long log to read.
+            let config = &directory.current();
+            self.conform_coordinators(config, host).await;
+            let announced = question.known.as_ref().and_then(|known| known.layout_version);
+            // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
                 loop {
                     if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
@@ -168,6 +189,7 @@ impl Copies {
             };
             let answer = tokio::select! {
                 answer = next_answer => answer,
+                () = discovery.next_layout(announced > Some(config.layout_version())) => continue,
                 never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
             };
             let assigned =
@@ -179,6 +201,18 @@ impl Copies {
             }
             self.conform_to(&assigned.copies).await;
             question.known = Some(assigned);
+        }
+    }
+
+    /// The folder of a coordinator that has moved away is kept. It does no harm, and may be the last copy of the log.
+    async fn conform_coordinators(&mut self, config: &ClusterConfig, host: HostId) {
+        let wanted: Vec<_> = config.coordinators_on(host).map(|id| (id, config.generations().of(id))).collect();
+        let moved = self.coordinators.extract_if(.., |coordinator, _| !wanted.contains(coordinator));
+        join_all(moved.map(|(_, child)| child.stop())).await;
+        for (id, generation) in wanted {
+            let arguments = vec!["coordinator".into(), format!("--id={id}")];
+            let start = || Child::start(&self.folder, Process::Coordinator(id), arguments);
+            self.coordinators.entry((id, generation)).or_insert_with(start);
         }
     }
 

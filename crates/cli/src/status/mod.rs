@@ -147,7 +147,7 @@ impl Status {
             .map_or_else(|| last_known_roster(cluster), |cluster_status| cluster_status.roster.clone());
         let layout = cluster_status
             .as_ref()
-            .map_or_else(|| Arc::new(config.into()), |cluster_status| cluster_status.layout.clone());
+            .map_or_else(|| cluster.layout.clone(), |cluster_status| cluster_status.layout.clone());
         let hosts = layout.host_ids().map(async |host| {
             let census = Census::take(cluster, network, &layout, host).await;
             processes_of(config, &layout, host, &census, cluster_status.as_ref(), &roster)
@@ -169,7 +169,7 @@ impl Status {
             draining: cluster_status
                 .as_ref()
                 .and_then(|cluster_status| cluster_status.draining)
-                .map(|host| config.host(host).name.clone()),
+                .map(|host| layout.host(host).name.clone()),
             term: cluster_status.map(|cluster_status| cluster_status.term.0),
             epoch: roster.epoch.0,
             processes,
@@ -211,7 +211,7 @@ impl Status {
 fn last_known_roster(cluster: &ClusterFolder) -> Roster {
     let config = &cluster.config;
     let dir_of = |id| Some(cluster.host(config.coordinator_host(id))?.dir_of(Process::Coordinator(id)));
-    Roster::last_known(config, config.coordinator_ids().filter_map(dir_of))
+    Roster::last_known(&cluster.layout, config.coordinator_ids().filter_map(dir_of))
 }
 
 fn processes_of(

@@ -71,7 +71,11 @@ pub struct Experience {
 impl Workload {
     /// Returns once the clients are at work.
     pub async fn start(cluster: &Cluster) -> Workload {
-        let session = cluster.connect().await;
+        Workload::start_in(&cluster.connect().await, cluster).await
+    }
+
+    /// The same, with tables that are made under this session's settings.
+    pub async fn start_in(session: &Session, cluster: &Cluster) -> Workload {
         session.run("CREATE TABLE entries (batch bigint, line bigint, memo text) DISTRIBUTED BY (line)").await;
         session.run("CREATE TABLE accounts (id bigint, balance bigint, moves bigint) DISTRIBUTED BY (id)").await;
         session

@@ -58,6 +58,11 @@ async fn so_it_does_with_every_table_on_only_some_of_the_segments() {
     run_scripts(5, 1, "-c ledgerline.table_segments=3").await;
 }
 
+#[tokio::test]
+async fn so_it_does_with_tables_of_several_partitions() {
+    run_scripts(2, 1, "-c ledgerline.table_partitions=6").await;
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await;
 }

@@ -13,12 +13,15 @@ use model::call::{Call, Lane};
 use model::{CoordinatorId, Term};
 use tokio::sync::SetOnce;
 
+use super::fence::Fence;
 use super::store::Store;
 use super::{Peers, Raft, ReplicatedLog, transport};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) struct WhichTerm;
+pub(super) struct WhichTerm {
+    pub(super) fence: Option<Fence>,
+}
 
 impl Call for WhichTerm {
     type Reply = Term;
@@ -36,9 +39,9 @@ pub enum Verdict {
 }
 
 /// Like a vote, the answer waits until this coordinator has recovered whatever its disk forgot.
-pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>, store: &Store) {
+pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
     let store = store.clone();
-    transport::handle(peers, raft, move |_, WhichTerm| std::future::ready(Ok(store.image().term())));
+    transport::handle(peers, raft, move |_, _: WhichTerm| std::future::ready(Ok(store.image().term())));
 }
 
 impl ReplicatedLog {
@@ -54,6 +57,6 @@ impl ReplicatedLog {
 
     /// `None` if the peer is not taking part in Raft.
     pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
-        self.peers.call(peer, &WhichTerm, TIMEOUT).await.ok()
+        self.peers.call_fenced(peer, WhichTerm { fence: None }, TIMEOUT).await.ok()
     }
 }

@@ -6,7 +6,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use model::config::ConfigDigest;
+use model::config::{ConfigDigest, Generations};
 use model::{CoordinatorId, codec};
 use openraft::raft::{
     AppendEntriesRequest, StreamAppendError, TransferLeaderError, TransferLeaderRequest, VoteRequest, VoteResponse,
@@ -16,6 +16,7 @@ use openraft::{EmptyNode, EntryPayload, Membership, StoredMembership};
 use protocol::Command;
 
 use super::confirm::WhichTerm;
+use super::fence::Fence;
 use super::rejoin::{CopyImage, DeclareLost, Inspect, Memory};
 use super::store::{Image, StoredSnapshot};
 use super::{Entry, LogId, Proposal, SnapshotMeta, Types, Vote};
@@ -40,6 +41,7 @@ model::formats! {
         1 => entries: Vec<EntryRecord>,
         2 => previous: Option<EntryId>,
         3 => committed: Option<EntryId>,
+        4 => fence: Option<Fence>,
     }
 
     enum AppendRefusal { 0 => Conflict(0 => entry: EntryId), 1 => HigherVote(0 => vote: VoteRecord) }
@@ -49,19 +51,20 @@ model::formats! {
         1 => vote: VoteRecord,
         2 => last: Option<EntryId>,
         3 => handed_over_by: Option<VoteRecord>,
+        4 => fence: Option<Fence>,
     }
 
     struct VoteReply { 0 => vote: VoteRecord, 1 => is_granted: bool, 2 => last: Option<EntryId> }
-    call HandOver { 0 => from: VoteRecord, 1 => to: CoordinatorId, 2 => last: Option<EntryId> }
+    call HandOver { 0 => from: VoteRecord, 1 => to: CoordinatorId, 2 => last: Option<EntryId>, 3 => fence: Option<Fence> }
 
     enum HandOverRefusal {
         0 => VoteChanged { 0 => expected: VoteRecord, 1 => actual: VoteRecord },
         1 => LogNotFlushed { 0 => expected: Option<EntryId>, 1 => actual: Option<EntryId> },
     }
 
-    call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord }
-    call WhichTerm {}
-    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest }
+    call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord, 2 => fence: Option<Fence> }
+    call WhichTerm { 0 => fence: Option<Fence> }
+    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest, 2 => generations: Option<Generations> }
     struct InspectReply { 0 => vote: Option<VoteRecord>, 1 => last: Option<EntryId>, 2 => has_lost_log: bool }
     call CopyImage {}
 
@@ -74,6 +77,7 @@ model::formats! {
     }
 
     call DeclareLost(0 => coordinator: CoordinatorId)
+    struct Fence { 0 => from: CoordinatorId, 1 => generations: Generations }
 }
 
 pub struct VoteRecord {
@@ -204,11 +208,13 @@ pub struct Append {
     entries: Vec<EntryRecord>,
     previous: Option<EntryId>,
     committed: Option<EntryId>,
+    pub(super) fence: Option<Fence>,
 }
 
 impl From<AppendEntriesRequest<Types>> for Append {
     fn from(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit }: AppendEntriesRequest<Types>) -> Self {
         Append {
+            fence: None,
             vote: vote.into(),
             entries: entries.into_iter().map(Into::into).collect(),
             previous: prev_log_id.map(Into::into),
@@ -218,7 +224,7 @@ impl From<AppendEntriesRequest<Types>> for Append {
 }
 
 impl From<Append> for AppendEntriesRequest<Types> {
-    fn from(Append { vote, entries, previous, committed }: Append) -> Self {
+    fn from(Append { vote, entries, previous, committed, fence: _ }: Append) -> Self {
         AppendEntriesRequest {
             vote: vote.into(),
             entries: entries.into_iter().map(Into::into).collect(),
@@ -257,12 +263,14 @@ pub struct AskForVote {
     vote: VoteRecord,
     last: Option<EntryId>,
     handed_over_by: Option<VoteRecord>,
+    pub(super) fence: Option<Fence>,
 }
 
 impl AskForVote {
     pub fn binding(VoteRequest { vote, last_log_id, leadership_transfer_from }: VoteRequest<Types>) -> Self {
         AskForVote {
             is_poll: false,
+            fence: None,
             vote: vote.into(),
             last: last_log_id.map(Into::into),
             handed_over_by: leadership_transfer_from.map(Into::into),
@@ -275,7 +283,7 @@ impl AskForVote {
 }
 
 impl From<AskForVote> for VoteRequest<Types> {
-    fn from(AskForVote { is_poll: _, vote, last, handed_over_by }: AskForVote) -> Self {
+    fn from(AskForVote { is_poll: _, vote, last, handed_over_by, fence: _ }: AskForVote) -> Self {
         VoteRequest {
             vote: vote.into(),
             last_log_id: last.map(Into::into),
@@ -306,17 +314,18 @@ pub struct HandOver {
     from: VoteRecord,
     to: CoordinatorId,
     last: Option<EntryId>,
+    pub(super) fence: Option<Fence>,
 }
 
 impl From<TransferLeaderRequest<Types>> for HandOver {
     fn from(request: TransferLeaderRequest<Types>) -> Self {
         let last = request.last_log_id().copied().map(Into::into);
-        HandOver { from: (*request.from_leader()).into(), to: *request.to_node_id(), last }
+        HandOver { from: (*request.from_leader()).into(), to: *request.to_node_id(), last, fence: None }
     }
 }
 
 impl From<HandOver> for TransferLeaderRequest<Types> {
-    fn from(HandOver { from, to, last }: HandOver) -> Self {
+    fn from(HandOver { from, to, last, fence: _ }: HandOver) -> Self {
         TransferLeaderRequest::new(from.into(), to, last.map(Into::into))
     }
 }
@@ -355,6 +364,7 @@ impl From<HandOverRefusal> for TransferLeaderError<Types> {
 pub struct InstallSnapshot {
     pub vote: VoteRecord,
     pub snapshot: SnapshotRecord,
+    pub(super) fence: Option<Fence>,
 }
 
 pub struct InspectReply {

@@ -3,11 +3,12 @@
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
 //! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole.
-//! The members never change; a replaced machine takes the old one's place.
+//! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 
 mod bounds;
 mod confirm;
 mod disk;
+mod fence;
 mod format;
 pub mod fuzzing;
 mod machine;
@@ -24,6 +25,7 @@ use std::{fmt, io};
 use interconnect::{CallError, Network};
 use model::call::Call;
 use model::config::ClusterConfig;
+use model::directory::Directory;
 use model::{CommitNumber, CoordinatorId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
@@ -80,7 +82,9 @@ impl fmt::Display for Proposal {
 /// This coordinator's way to the others.
 pub struct Peers {
     pub me: CoordinatorId,
+    /// As it was when this process started. It is right about this coordinator, but the others may have moved.
     pub config: Arc<ClusterConfig>,
+    pub directory: Directory,
     pub network: Arc<Network>,
 }
 
@@ -89,8 +93,13 @@ impl Peers {
         self.config.coordinator_ids().filter(|id| *id != self.me)
     }
 
+    pub fn host_name_of(&self, coordinator: CoordinatorId) -> String {
+        let config = self.directory.current();
+        config.host(config.coordinator_host(coordinator)).name.clone()
+    }
+
     pub async fn call<C: Call>(&self, peer: CoordinatorId, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
-        let address = self.config.coordinator_address(peer);
+        let address = self.directory.current().coordinator_address(peer);
         let reply = tokio::time::timeout(timeout, self.network.call(&address, call)).await;
         reply.unwrap_or_else(|_| Err(CallError::Lost(format!("coordinator {peer} did not answer"))))
     }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use model::call::{Call, Lane};
-use model::config::ConfigDigest;
+use model::config::{ConfigDigest, Generations};
 use model::{CoordinatorId, SqlError, SqlState};
 
 use super::format::{ImageReply, InspectReply};
@@ -39,6 +39,8 @@ const COMPLAINT_INTERVAL: u32 = 400;
 pub(super) struct Inspect {
     pub(super) from: CoordinatorId,
     pub(super) config_digest: ConfigDigest,
+    /// `None` if the caller knows of no move.
+    pub(super) generations: Option<Generations>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,12 +96,17 @@ impl Call for DeclareLost {
 pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
     let inspected = store.clone();
     let my_digest = peers.config.digest();
-    peers.network.handle(move |Inspect { from, config_digest }| {
+    let asked = peers.clone();
+    peers.network.handle(move |Inspect { from, config_digest, generations }| {
+        let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
         let store = inspected.clone();
         async move {
             if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.
                 return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
+            }
+            if !agrees_on_moves {
+                return Err(SqlError::interrupted("the two sides know of different moves of coordinators"));
             }
             store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
             Ok(Memory::of(&store.image(), had_a_log).into())
@@ -135,7 +142,7 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool) -> io
             Err(Obstacle::Silent(silent)) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
                 "waiting for the coordinator on {}, which is down or has a different configuration; \
                  if it is gone for good, run `ledgerline declare-lost`",
-                peers.config.host(peers.config.coordinator_host(silent)).name
+                peers.host_name_of(silent)
             ),
             Err(_) => {}
         }
@@ -146,7 +153,8 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool) -> io
 
 /// Returns what to remember.
 async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Change, Obstacle> {
-    let inspect = Inspect { from: peers.me, config_digest: peers.config.digest() };
+    let generations = Some(peers.generations()).filter(|known| *known != Generations::default());
+    let inspect = Inspect { from: peers.me, config_digest: peers.config.digest(), generations };
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();

@@ -22,6 +22,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use tokio::sync::SetOnce;
 
+use super::fence::Fenced;
 use super::format::{
     Append, AppendRefusal, AskForVote, EntryId, HandOver, HandOverRefusal, InstallSnapshot, VoteRecord, VoteReply,
 };
@@ -61,7 +62,7 @@ impl Call for InstallSnapshot {
     const CANCELLABLE: bool = true;
 }
 
-pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>) {
+pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>) {
     let me = peers.me;
     handle(peers, raft, move |raft, append: Append| async move {
         let request = AppendEntriesRequest::from(append);
@@ -81,7 +82,7 @@ pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>) {
         check_sender(me, request.from_leader(), Sender::Leader)?;
         Ok(raft.handle_transfer_leader(request).await.map_err(stopped)?.map_err(Into::into))
     });
-    handle(peers, raft, move |raft, InstallSnapshot { vote, snapshot }| async move {
+    handle(peers, raft, move |raft, InstallSnapshot { vote, snapshot, fence: _ }| async move {
         let vote = Vote::from(vote);
         let StoredSnapshot { meta, state } = snapshot.into();
         check_sender(me, &vote, Sender::Leader)?;
@@ -107,18 +108,28 @@ fn check_sender(me: CoordinatorId, vote: &Vote, sender: Sender) -> Result<()> {
 }
 
 /// Answers a kind of call, each once Raft is running.
-pub fn handle<C: Call, F>(
-    peers: &Peers,
+pub fn handle<C: Fenced, F>(
+    peers: &Arc<Peers>,
     raft: &Arc<SetOnce<Raft>>,
     handler: impl Fn(Raft, C) -> F + Clone + Send + Sync + 'static,
 ) where
     F: Future<Output = Result<C::Reply>> + Send,
 {
     let raft = raft.clone();
-    peers.network.handle(move |call: C| {
+    let shared = peers.clone();
+    peers.network.handle(move |mut call: C| {
+        let peers = shared.clone();
         let raft = raft.clone();
         let handler = handler.clone();
-        async move { handler(raft.wait().await.clone(), call).await }
+        async move {
+            let raft = raft.wait().await.clone();
+            let fence = *call.fence();
+            peers.check_fence(fence)?;
+            let reply = handler(raft, call).await?;
+            // The caller's successor may have been shown this log before the call took effect.
+            peers.check_fence(fence)?;
+            Ok(reply)
+        }
     });
 }
 
@@ -142,8 +153,8 @@ pub struct Link {
 }
 
 impl Link {
-    async fn call<C: Call + Sync>(&self, call: C, timeout: Duration) -> Result<C::Reply, Unreachable<Types>> {
-        self.peers.call(self.peer, &call, timeout).await.map_err(|error| Unreachable::new(&error))
+    async fn call<C: Fenced + Sync>(&self, call: C, timeout: Duration) -> Result<C::Reply, Unreachable<Types>> {
+        self.peers.call_fenced(self.peer, call, timeout).await.map_err(|error| Unreachable::new(&error))
     }
 }
 
@@ -191,7 +202,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let snapshot = StoredSnapshot { meta: snapshot.meta, state: snapshot.snapshot };
-        let install = InstallSnapshot { vote: vote.into(), snapshot: snapshot.into() };
+        let install = InstallSnapshot { vote: vote.into(), snapshot: snapshot.into(), fence: None };
         tokio::select! {
             reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(SnapshotResponse { vote: reply?.into() }),
             closed = cancel => Err(closed.into()),

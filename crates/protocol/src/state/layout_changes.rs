@@ -27,7 +27,7 @@ pub enum LayoutChange {
     MoveHome { segment: SegmentId, from: HostId, to: HostId },
     /// Retires a host that has no copy and no coordinator left.
     RetireHost(HostId),
-    /// Records that a coordinator runs on another host, which has none.
+    /// Moves a coordinator to a host that has none, and begins its next generation.
     MoveCoordinator { coordinator: CoordinatorId, from: HostId, to: HostId },
 }
 
@@ -96,7 +96,11 @@ impl ClusterState {
                 require(position < COORDINATORS, "there is no such coordinator")?;
                 require(layout.coordinators.get(position) == Some(&from), "the coordinator is not on that host")?;
                 require(!layout.coordinators.contains(&to), "the host has a coordinator already")?;
+                // Of two coordinators on one host, the later takes its ports after the earlier's.
+                let is_last = !layout.coordinators[position + 1..].contains(&from);
+                require(is_last, "the host's other coordinator must move first")?;
                 layout.coordinators[position] = to;
+                layout.generations.get_or_insert_default().0[position] += 1;
             }
         }
         Ok(layout)

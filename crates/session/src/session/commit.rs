@@ -7,6 +7,7 @@ use monitor::TransactionStatus as Status;
 use super::Session;
 use super::statements::Outcome;
 use crate::settings::Settings;
+use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
 
 impl Session {
@@ -43,6 +44,10 @@ impl Session {
     }
 
     async fn commit(&mut self) -> Result<()> {
+        if let Err(error) = self.layout_change.propose().await {
+            self.roll_back();
+            return Err(error);
+        }
         let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
         let is_temp_schema = |change: &CatalogChange| matches!(change, CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema);
         if transaction.work.catalog.iter().any(is_temp_schema) {
@@ -68,6 +73,7 @@ impl Session {
         self.settings.end_transaction();
         // A statement that was abandoned may still be running.
         self.assignments = Assignments::default();
+        self.layout_change = PendingLayoutChange::default();
         self.handle.set_writing(false);
         self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;

@@ -62,6 +62,10 @@ impl sql::Environment for Environment<'_> {
         self.session.settings.table_segments().unwrap_or(u16::MAX).min(self.segments())
     }
 
+    fn new_table_partitions(&self) -> u32 {
+        self.session.settings.table_partitions()
+    }
+
     fn numbering(&self) -> &Numbering {
         self.transaction.leader.numbering()
     }

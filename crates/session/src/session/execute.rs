@@ -261,7 +261,9 @@ impl Session {
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
         let settings =
             StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
-        let live = Live { settings, watcher, database: self.database.clone() };
+        let is_in_block = self.transaction.as_ref().is_some_and(|transaction| transaction.is_explicit);
+        let layout_change = (!is_in_block).then(|| self.layout_change.clone());
+        let live = Live { settings, watcher, database: self.database.clone(), layout_change };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 

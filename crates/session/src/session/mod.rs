@@ -26,6 +26,7 @@ use sql::Parsed;
 pub use self::statements::{Outcome, Tag};
 use crate::login::Login;
 use crate::settings::Settings;
+use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Transaction;
 use crate::warehouse::Warehouse;
@@ -46,6 +47,7 @@ pub struct Session {
     settings: Settings,
     /// The changes that `set_config` has asked for, and that the session has not yet made.
     assignments: Assignments,
+    layout_change: PendingLayoutChange,
     transaction: Option<Transaction>,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     prepared: HashMap<String, Arc<Prepared>>,
@@ -105,6 +107,7 @@ impl Session {
             settings,
             handle,
             assignments: Assignments::default(),
+            layout_change: PendingLayoutChange::default(),
             transaction: None,
             prepared: HashMap::new(),
             cursors: HashMap::new(),

@@ -6,6 +6,7 @@
 //! Invariant: a role sees what a session is doing, or stops it, only if PostgreSQL's rules would allow that.
 
 mod cluster;
+pub(crate) mod layout;
 pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
@@ -24,6 +25,7 @@ use system::{Listing, Module};
 use tokio::sync::OnceCell;
 
 use self::cluster::CLUSTER;
+use self::layout::{LAYOUT, PendingLayoutChange};
 use self::pg_settings::StatementSettings;
 use self::queries::QUERIES;
 use self::sessions::SESSIONS;
@@ -34,9 +36,11 @@ pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
     pub database: String,
+    /// `None` inside a transaction block, where a savepoint could not undo a change.
+    pub layout_change: Option<PendingLayoutChange>,
 }
 
-pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
+pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES, LAYOUT];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
+    Bounds, Partition, RangeBound,
     CheckConstraint, Definition, Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn,
 };
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
@@ -241,9 +242,25 @@ impl Binder<'_> {
                 Distribution::Hashed(names.iter().map(number).collect::<Result<_>>()?)
             }
         };
+        self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;
         Ok(table)
+    }
+
+    /// Partitions a table whose first column is an `integer` or a `bigint`, if the environment asks for that. The ranges
+    /// are 1 to 3, 4 to 15, 16 to 63 and so on, so that small tables and large ones both fill several. The default
+    /// partition takes the rest.
+    fn partition_for_tests(&self, table: &mut Table) {
+        let ranges = self.environment.new_table_partitions() - 1;
+        let key = table.columns.first().filter(|column| ranges > 0 && matches!(column.ty, Type::Int4 | Type::Int8));
+        let Some(key) = key else { return };
+        let bound = |power| vec![RangeBound::Value(Value::Int(4i128.pow(power)))];
+        table.partitioning.key = vec![key.number];
+        table.partitioning.partitions.extend((0..ranges).map(|power| Partition {
+            bounds: Bounds::Range { from: bound(power), to: bound(power + 1) },
+            storage: StorageId(self.environment.fresh_id()),
+        }));
     }
 
     /// An index that is not unique changes no answer, and tools such as pandas ask for one out of habit.

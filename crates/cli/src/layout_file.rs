@@ -1,0 +1,54 @@
+//! The latest layout that a host has learned, which it keeps in its folder once the layout has changed.
+//!
+//! Only the host process writes it. Its children and the commands read it, so they find added hosts and moved
+//! coordinators even when there is no leader. A damaged file counts as absent, since the host can learn it again.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use model::codec;
+use model::directory::Directory;
+use protocol::VersionedLayout;
+use xxhash_rust::xxh3::xxh3_64;
+
+const LAYOUT_FILE: &str = "layout";
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+pub fn read(dir: &Path) -> Option<VersionedLayout> {
+    let bytes = fs::read(dir.join(LAYOUT_FILE)).ok()?;
+    let (_, record) = bytes.split_first_chunk().filter(|(sum, record)| u64::from_le_bytes(**sum) == xxh3_64(record))?;
+    codec::from_bytes(record).ok().filter(VersionedLayout::is_valid)
+}
+
+/// A crash leaves either the old file or the new one.
+pub fn write(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
+    let record = codec::to_bytes(layout)?;
+    let draft = dir.join(LAYOUT_FILE).with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(&xxh3_64(&record).to_le_bytes())?;
+    file.write_all(&record)?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join(LAYOUT_FILE))?;
+    File::open(dir)?.sync_all()
+}
+
+/// Keeps a directory up to date with the file, on a thread of its own so that a stuck disk holds up nothing else.
+pub fn follow(dir: PathBuf, directory: Directory) -> io::Result<()> {
+    let keep_reading = move || {
+        let mut seen = None;
+        loop {
+            let stamp = fs::metadata(dir.join(LAYOUT_FILE)).ok().map(|file| (file.ino(), file.modified().ok()));
+            if stamp != seen
+                && let Some(layout) = read(&dir)
+            {
+                directory.update(layout.amend(&directory.current()));
+                seen = stamp;
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    };
+    std::thread::Builder::new().name("layout".to_owned()).spawn(keep_reading).map(drop)
+}

@@ -1,0 +1,111 @@
+//! Changes the layout of a running cluster, and tells host processes what it is.
+//!
+//! [`protocol::LayoutChange`] checks what can be checked from the log alone. This module checks what depends on the
+//! configuration, and on who is up.
+//!
+//! Invariant: a coordinator moves only while the two that stay take part in Raft. So at most one has an empty disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interconnect::Network;
+use model::call::{Call, Lane};
+use model::config::ClusterConfig;
+use model::version::FormatVersion;
+use model::{CoordinatorId, Result, SqlError, SqlState};
+use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
+use tokio::time::{Instant, sleep};
+
+use crate::{Coordinator, Leader};
+
+/// How long a move waits for a coordinator that stays, which may itself have just moved.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Asks the leader, or a host process, for the latest layout that it knows. Any answer was once committed.
+pub struct GetLayout;
+
+impl Call for GetLayout {
+    /// `None` from a host that knows only what its file says.
+    type Reply = Option<VersionedLayout>;
+    const NAME: &'static str = "layout";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
+    network.handle(move |GetLayout| {
+        let coordinator = asked.clone();
+        async move { Ok(Some(coordinator.leader_here().await.versioned_layout())) }
+    });
+}
+
+impl Leader {
+    fn versioned_layout(&self) -> VersionedLayout {
+        let state = &self.applied().state;
+        VersionedLayout { version: state.layout_version(), layout: state.layout().clone() }
+    }
+
+    /// The configuration with the hosts and coordinators that the log has now.
+    pub fn config(&self) -> ClusterConfig {
+        self.versioned_layout().amend(&self.log.peers.config)
+    }
+
+    /// Returns when the change is in the log. Copies and coordinators move afterwards.
+    pub async fn change_layout(self: &Arc<Self>, change: LayoutChange) -> Result<()> {
+        // A task of its own, so that a caller that goes away cannot release the lock while a proposal is in flight.
+        let leader = self.clone();
+        let changed = self.runtime.spawn(async move { leader.check_and_propose(change).await }).await;
+        changed.map_err(|error| SqlError::internal(error.to_string()))?
+    }
+
+    async fn check_and_propose(&self, change: LayoutChange) -> Result<()> {
+        let _one_at_a_time = self.changing_layout.lock().await;
+        if let Some(lost_commits) = self.confirm_and_check_log().await? {
+            return Err(lost_commits);
+        }
+        if self.applied().state.version() < FormatVersion::SECOND {
+            return Err(refusal("the layout cannot change while hosts may go back to release 0.1")
+                .hint("Finish the upgrade by raising the cluster version."));
+        }
+        match &change {
+            LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
+            LayoutChange::MoveCoordinator { coordinator, .. } => self.check_move(*coordinator).await?,
+            LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
+        }
+        tracing::info!("proposing {change:?}");
+        match self.log.propose(self.term(), vec![Command::ChangeLayout(change)]).await.as_deref() {
+            Some([Ok(_)]) => Ok(()),
+            Some([Err(Rejection::Failed(error))]) => Err(error.clone()),
+            Some(_) => Err(SqlError::interrupted("the cluster changed meanwhile")),
+            None => Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the layout may or may not have changed")
+                .detail("Another coordinator has taken over.")),
+        }
+    }
+
+    async fn check_move(&self, moving: CoordinatorId) -> Result<()> {
+        let peers = &self.log.peers;
+        if moving == peers.me {
+            return Err(refusal("the coordinator that leads cannot move").hint("Drain its host first."));
+        }
+        let deadline = Instant::now() + STANDBY_PATIENCE;
+        for staying in peers.others().filter(|peer| *peer != moving) {
+            // Until the directory has caught up with the log, the answer could come from a replaced process.
+            let is_current = || peers.directory.current().generations() == self.layout().generations();
+            while !(is_current() && self.hears_from(staying).await) {
+                if Instant::now() > deadline {
+                    let host = peers.host_name_of(staying);
+                    return Err(refusal(format!("the coordinator on {host} does not answer"))
+                        .hint("A coordinator can move only while both of the others are up."));
+                }
+                sleep(LOOK_EVERY).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refusal(problem: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+}
