@@ -67,22 +67,48 @@ process therefore begins to probe one heartbeat later than it did.
 A host's address in the log is only a fallback. Files may give different addresses on different machines, and a test of cut
 links relies on that.
 
-### What the seal still protects
+### How processes learn it
 
-`ConfigDigest` no longer decides where data lies. It stays, unchanged, because a process must know who it is before it can read the
-log: a host or coordinator is its position in the file, and `segments_per_host` gives its ports. A file in another order
-would have one host run, or delete, another's copies.
+At first only the leader read the layout. Segments, host processes and Raft still took addresses from the file, so no change
+could run on real processes. Two ways were weighed, and only the second was built:
+
+- **Addresses in each message**: in heartbeats for the copies, and in Raft's membership for the coordinators. But a coordinator
+  must find its peers before it can read the log, a host must know whether to start one, and `status` must work with no
+  leader. Each would have needed a copy on disk anyway.
+- **One copy on each host.** The host process fetches the layout when its assignment shows a later version, and writes it to its
+  folder. Its children look at that file four times a second, and amend their configuration by it. So the code that asks
+  a configuration for an address did not change. The price is that a paused host process leaves its children behind.
+
+A host that finds no leader asks other hosts, and takes the highest version. Without that, a cluster that stopped just after a
+move would never start: two coordinators would wait for the third at its old address.
+
+The file stays as it was at the founding, and `ConfigDigest` still covers it, because founding hosts are named by their
+positions there. An added host has the same file, and learns its id by its name.
+
+### Moving a coordinator
+
+The earlier plan was Raft's own membership change. But ids from 0 to 2 are assumed throughout, and `rejoin` already makes an
+empty disk safe by hearing from both others, an argument that a joint configuration would break. So a coordinator keeps its id, and
+only its address changes. What `rejoin` cannot survive is the old process running on.
+
+- Asking the old host to stop it first would fail just when a move is most wanted, with that host dead or cut off.
+- Fencing by host fails if a coordinator moves away and back while its first process is paused.
+- One counter of moves for the whole cluster would part the two coordinators that stay, for as long as only one knew of the move.
+
+So each coordinator has a generation, and a Raft call is answered only if both sides agree on the generations of those two.
+The price of not changing members is that a move leaves two voters until the new process has copied the log.
+
+### Tables of several partitions on real segments
+
+`SET ledgerline.table_partitions = 6` gives ranges to each new table whose first column is an integer. All the SQL scripts run
+so against PostgreSQL, and cluster tests cover sizes, statistics, compaction, TRUNCATE, failover and backfill. They found no
+fault. The one difference was a script that drops its table's first column, which is rightly refused for a partition key.
 
 ### What is not done
 
-**Nothing outside tests sends any change but `Found`.** The others have run only in unit tests and the simulation, and no SQL
-makes a partitioned table. Insert, scan and delete over several partitions are tested on tables in memory; compaction,
-statistics, sizes and TRUNCATE over several have never run. Growth still needs:
-
-- a seal that accepts a file with more hosts, and a way for a new host to learn its id. Segment processes, relayed
-  heartbeats and COPY's load folders still find hosts only in the file;
-- for a coordinator to really move: `MoveCoordinator` changes the record, but hosts start coordinators, and Raft finds its
-  members, by the file. Raft's own membership change and new certificates are needed too, and the history should note
-  the host of each election, which it now looks up;
-- a `layout_version` that a rewound log cannot use twice, or a copy that outlives the rewind would keep its old probes;
-- choosing new homes, throttling the moves, and moving rows so that a narrow table widens.
+- Choosing new homes, throttling the moves, and moving rows so that a narrow table widens.
+- A new segment has no copy until its host runs, and queries wait for it, since every stage runs on every segment.
+- If all three logs are rewound past a change of layout, the hosts keep the later layout, and its version can be used twice.
+  A copy that outlives the rewind then keeps its old probes.
+- The history shows a coordinator's present host for its earlier elections too.
+- A move does not renew the certificate that clients see, and an added host cannot change its address.

@@ -79,8 +79,10 @@ impl Leader {
             Some([Ok(_)]) => Ok(()),
             Some([Err(Rejection::Failed(error))]) => Err(error.clone()),
             Some(_) => Err(SqlError::interrupted("the cluster changed meanwhile")),
-            None => Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the layout may or may not have changed")
-                .detail("Another coordinator has taken over.")),
+            None => {
+                Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the layout may or may not have changed")
+                    .detail("Another coordinator has taken over."))
+            }
         }
     }
 

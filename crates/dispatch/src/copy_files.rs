@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use copy::{HostFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
+use model::catalog::Catalog;
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile};
@@ -23,17 +24,30 @@ pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
     if let Some(Logical::CopyIn(copy)) = leaf { Some(copy) } else { None }
 }
 
-/// The query with its files filled in, if it loads any.
+/// Every segment writes to a load's log of rejected rows, which lay on all of them when the statement was bound.
+pub(crate) fn check_reject_log(query: &Query, catalog: &Catalog, segments: u16) -> Result<()> {
+    let Some(log) = load_of(query).and_then(|load| load.rejects.as_ref()?.log.as_ref()) else { return Ok(()) };
+    let mut tables = catalog.tables();
+    if tables.any(|table| table.segments < segments && table.storages().any(|storage| storage == log.storage)) {
+        return Err(SqlError::interrupted("the cluster gained a segment while the load began"));
+    }
+    Ok(())
+}
+
+/// The query with its files filled in, if it loads any. They go only to the `segments` for which it is being planned,
+/// though the cluster may have more by now.
 pub(crate) async fn look_up<'q>(
     query: &'q Query,
     dispatcher: &Dispatcher,
     leader: &LeaderHandle,
+    segments: u16,
 ) -> Result<Cow<'q, Query>> {
     let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(query) else {
         return Ok(Cow::Borrowed(query));
     };
     let sharing = if dispatcher.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-    let files = copy::share_out(ask_hosts(pattern, sharing, dispatcher, leader).await?, sharing, *is_parquet)?;
+    let files =
+        copy::share_out(ask_hosts(pattern, sharing, dispatcher, leader, segments).await?, sharing, *is_parquet)?;
     if files.is_empty() {
         return Err(SqlError::new(
             SqlState::UNDEFINED_FILE,
@@ -57,6 +71,7 @@ async fn ask_hosts(
     sharing: Sharing,
     dispatcher: &Dispatcher,
     leader: &LeaderHandle,
+    segments: u16,
 ) -> Result<Vec<HostFiles>> {
     // The layout is read first, so that the configuration has all of its hosts.
     let layout = leader.layout();
@@ -66,7 +81,7 @@ async fn ask_hosts(
     if hosts.is_empty() {
         return Err(copy::no_load_folder());
     }
-    let routes = try_join_all((0..leader.segments()).map(|segment| leader.route(SegmentId(segment)))).await?;
+    let routes = try_join_all((0..segments).map(|segment| leader.route(SegmentId(segment)))).await?;
     for (segment, route) in (0..).map(SegmentId).zip(routes) {
         hosts.entry(route.host).and_modify(|primaries| primaries.push((segment, route)));
     }

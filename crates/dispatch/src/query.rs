@@ -145,6 +145,7 @@ impl Dispatch {
 
         let leader = &self.view.leader;
         let segments = leader.segments();
+        copy_files::check_reject_log(&self.query, &self.view.catalog, segments)?;
         let candidates = planner::segments_with_every_copy(&self.query.root, segments);
         let first = rand::random_range(0..candidates);
         let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
@@ -155,7 +156,7 @@ impl Dispatch {
             context: &self.context,
             options,
         };
-        let query = copy_files::look_up(&self.query, &self.dispatcher, leader).await?;
+        let query = copy_files::look_up(&self.query, &self.dispatcher, leader, segments).await?;
         let plan = || self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment));
         self.dispatcher.plan_queue.run(&self.query, plan).await
     }

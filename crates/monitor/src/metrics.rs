@@ -75,11 +75,7 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(
-        dispatcher: Arc<Dispatcher>,
-        network: Arc<Network>,
-        coordinator: CoordinatorId,
-    ) -> Monitor {
+    pub fn new(dispatcher: Arc<Dispatcher>, network: Arc<Network>, coordinator: CoordinatorId) -> Monitor {
         let sessions = SessionRegistry::default();
         Monitor { sessions, dispatcher, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
     }

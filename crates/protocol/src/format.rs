@@ -12,9 +12,9 @@ use model::{
 };
 use roaring::RoaringBitmap;
 
+use crate::layout::VersionedLayout;
 use crate::lineage::Lineage;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
-use crate::layout::VersionedLayout;
 use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;

@@ -89,7 +89,9 @@ async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<Ver
     hosts.extend(config.coordinator_ids().map(|id| config.coordinator_host(id)));
     hosts.sort_unstable();
     hosts.dedup();
-    let ask = async |host| timeout(PATIENCE, network.call(&config.host_process_address(host), &GetLayout)).await.ok()?.ok()?;
+    let ask = async |host| {
+        timeout(PATIENCE, network.call(&config.host_process_address(host), &GetLayout)).await.ok()?.ok()?
+    };
     let answers = join_all(hosts.into_iter().map(ask)).await;
     answers.into_iter().flatten().filter(VersionedLayout::is_valid).max_by_key(|layout| layout.version)
 }

@@ -19,7 +19,18 @@ async fn three_hosts() -> Cluster {
 
 async fn up(cluster: &Cluster) {
     let port = format!("--port={}", cluster.port());
-    cluster.ledgerline(&["up", "--detach", "--hosts=3", "--segments-per-host=1", &port]).await.unwrap();
+    std::fs::create_dir_all(cluster.scratch("loads")).unwrap();
+    let loads = format!("--load-folder={}", cluster.scratch("loads").display());
+    cluster.ledgerline(&["up", "--detach", "--hosts=3", "--segments-per-host=1", &port, &loads]).await.unwrap();
+}
+
+/// The report on a host that is elsewhere and does not answer lacks its folder, and is not a [`Status`].
+async fn healthy(cluster: &Cluster, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+    eventually(what, async || {
+        let json = cluster.ledgerline(&["status", "--json"]).await.ok()?;
+        serde_json::from_str::<Status>(&json).ok().filter(|status| status.healthy && condition(status))
+    })
+    .await
 }
 
 fn start_h3(cluster: &Cluster) -> Child {
@@ -31,7 +42,7 @@ async fn add_h3(cluster: &Cluster, segments: u16) -> Child {
     let host = start_h3(cluster);
     let port = cluster.config().hosts[3].port;
     cluster.connect().await.run(&format!("SELECT gp_add_host('h3', '127.0.0.1', {port}, {segments})")).await;
-    cluster.await_status("h3 has joined", |status| status.healthy && !status.on_host("h3").0.is_empty()).await;
+    healthy(cluster, "h3 has joined", |status| !status.on_host("h3").0.is_empty()).await;
     host
 }
 
@@ -45,12 +56,7 @@ fn has_coordinator(status: &Status, host: &str) -> bool {
 
 async fn move_coordinator_to_h3(cluster: &Cluster, from: &str) -> Status {
     cluster.connect().await.run(&format!("SELECT gp_move_coordinator('{from}', 'h3')")).await;
-    eventually("the coordinator on h3 takes part", async || {
-        let sql = "SELECT count(*) FROM gp_segment_configuration WHERE hostname = 'h3' AND content = -1 AND status = 'u'";
-        (cluster.connect().await.try_rows(sql).await.ok()? == ["1"]).then_some(())
-    })
-    .await;
-    cluster.status().await
+    healthy(cluster, "the coordinator on h3 takes part", |status| has_coordinator(status, "h3")).await
 }
 
 #[tokio::test]
@@ -66,7 +72,7 @@ async fn a_new_host_replaces_an_old_one_under_writers_and_the_cluster_then_survi
     }
     assert!(admin.error(&format!("SELECT gp_retire_host('{old}')")).await.starts_with("55000"));
     move_coordinator_to_h3(&cluster, &old).await;
-    cluster.await_status("the old host is idle", |status| status.healthy && status.on_host(&old).0.len() == 1).await;
+    healthy(&cluster, "the old host is idle", |status| status.on_host(&old).0.len() == 1).await;
     cluster.connect().await.run(&format!("SELECT gp_retire_host('{old}')")).await;
     cluster.ledgerline_in(&cluster.dir().join(&old), &["down"]).await.unwrap();
     let status = cluster.await_health().await;
@@ -85,7 +91,7 @@ async fn a_new_host_replaces_an_old_one_under_writers_and_the_cluster_then_survi
     h3.wait().await.unwrap();
     std::fs::remove_dir_all(cluster.scratch("h3")).unwrap();
     let _h3 = start_h3(&cluster);
-    cluster.await_status("h3 is back", |status| status.healthy && status.on_host("h3").0.len() == 4).await;
+    healthy(&cluster, "h3 is back", |status| status.on_host("h3").0.len() == 4).await;
     workload.await_progress().await;
     workload.finish(&cluster).await;
 }
@@ -94,15 +100,22 @@ async fn a_new_host_replaces_an_old_one_under_writers_and_the_cluster_then_survi
 async fn a_new_hosts_segment_takes_new_tables_while_old_ones_stay_where_they_are() {
     let cluster = three_hosts().await;
     let mut workload = Workload::start(&cluster).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE loaded (id int) DISTRIBUTED RANDOMLY").await;
     let _h3 = add_h3(&cluster, 1).await;
     workload.await_progress().await;
-    let session = cluster.connect().await;
     session.run("CREATE TABLE wide AS SELECT id FROM generate_series(0::bigint, 999) id DISTRIBUTED BY (id)").await;
     let spread = |table| format!("SELECT count(DISTINCT gp_segment_id) FROM {table}");
     assert_eq!(session.value(&spread("wide")).await, "4");
     assert_eq!(session.value(&spread("entries")).await, "3");
     let join = "SELECT count(*), sum(id) FROM wide JOIN accounts USING (id)";
     assert_eq!(session.rows(join).await, ["16|120"]);
+    // The new segment reads its share of the files, and must pass those rows on.
+    for id in 1..=8 {
+        std::fs::write(cluster.scratch("loads").join(format!("{id}.csv")), format!("{id}\n")).unwrap();
+    }
+    session.run("COPY loaded FROM '*.csv' (FORMAT csv)").await;
+    assert_eq!(session.rows("SELECT count(*), sum(id) FROM loaded").await, ["8|36"]);
 
     cluster.status().await.on_host("h3").kill();
     workload.await_progress().await;
@@ -156,8 +169,8 @@ async fn hosts_that_have_forgotten_a_move_learn_it_from_another_host_when_there_
     }
     let _h3 = start_h3(&cluster);
     up(&cluster).await;
-    let status = cluster.await_health().await;
-    assert!(has_coordinator(&status, "h3") && !has_coordinator(&status, &old));
+    let status = healthy(&cluster, "all have learned of the move", |status| has_coordinator(status, "h3")).await;
+    assert!(!has_coordinator(&status, &old));
     assert_eq!(cluster.connect().await.value("SELECT seven FROM kept").await, "7");
 }
 

@@ -96,7 +96,10 @@ fn request(live: &Live, change: impl FnOnce(&ClusterLayout) -> Result<LayoutChan
     memory::charge_to_process(|| {
         let mut pending = pending.0.lock();
         if pending.as_ref().is_some_and(|(_, earlier)| *earlier != change) {
-            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "a transaction can change the layout only once"));
+            return Err(SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "a transaction can change the layout only once",
+            ));
         }
         *pending = Some((view.leader.clone(), change.clone()));
         Ok(Value::Bool(true))

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Bounds, Partition, RangeBound,
-    CheckConstraint, Definition, Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn,
+    Bounds, CheckConstraint, Definition, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
+    Relation, Table, TableColumn,
 };
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 

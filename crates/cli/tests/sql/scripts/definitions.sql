@@ -1,5 +1,8 @@
 -- Defining tables and views, changing them, and writing rows under their constraints.
+-- This table will lose its first column, which a partition key cannot.
+SET ledgerline.table_partitions = 1;
 CREATE TABLE t (id integer NOT NULL, n numeric(5,1) DEFAULT 1.25 NOT NULL CHECK (n > 0), s varchar(3) DEFAULT 'a' || 'b', d date, CONSTRAINT small CHECK (t.id < 100));
+RESET ledgerline.table_partitions;
 CREATE TABLE t (x integer);
 CREATE TABLE IF NOT EXISTS t (x integer);
 CREATE TABLE u (x integer, x text);
