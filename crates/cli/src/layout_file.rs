@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use model::codec;
 use model::directory::Directory;
+use model::version::{self, FormatVersion};
 use protocol::VersionedLayout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,11 +21,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub fn read(dir: &Path) -> Option<VersionedLayout> {
     let bytes = fs::read(dir.join(LAYOUT_FILE)).ok()?;
     let (_, record) = bytes.split_first_chunk().filter(|(sum, record)| u64::from_le_bytes(**sum) == xxh3_64(record))?;
-    codec::from_bytes(record).ok().filter(VersionedLayout::is_valid)
+    let layout = codec::from_bytes(record).ok().filter(VersionedLayout::is_valid)?;
+    // The layout has changed, so the cluster has this version. A coordinator needs its forms before it can read the log.
+    version::activate(FormatVersion::V2).ok()?;
+    Some(layout)
 }
 
 /// A crash leaves either the old file or the new one.
 pub fn write(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
+    crate::folder_version::pin(dir, FormatVersion::V2).map_err(io::Error::other)?;
     let record = codec::to_bytes(layout)?;
     let draft = dir.join(LAYOUT_FILE).with_extension("new");
     let mut file = File::create(&draft)?;

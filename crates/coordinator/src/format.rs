@@ -76,9 +76,9 @@ model::formats! {
 
     call Drain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     call Undrain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
-    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion, 2 => layout_version: Option<u64> }
+    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion, #[since(V2)] 2 => layout_version: Option<u64> }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
-    call GetLayout {}
+    #[since(V2)] call GetLayout {}
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
-use model::version::FormatVersion;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
@@ -65,10 +65,7 @@ impl Leader {
         if let Some(lost_commits) = self.confirm_and_check_log().await? {
             return Err(lost_commits);
         }
-        if self.applied().state.version() < FormatVersion::SECOND {
-            return Err(refusal("the layout cannot change while hosts may go back to release 0.1")
-                .hint("Finish the upgrade by raising the cluster version."));
-        }
+        version::require(FormatVersion::V2, "changing the layout")?;
         match &change {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.check_move(*coordinator).await?,

@@ -26,7 +26,7 @@ model::formats! {
         0 => hosts: Vec<Host>,
         1 => homes: Vec<[Place; 2]>,
         2 => coordinators: Vec<HostId>,
-        3 => generations: Option<model::config::Generations>,
+        #[since(V2)] 3 => generations: Option<model::config::Generations>,
     }
 
     struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::GetLayout;
+use coordinator::{GetLayout, SupportedVersions};
 use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
@@ -89,9 +89,14 @@ async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<Ver
     hosts.extend(config.coordinator_ids().map(|id| config.coordinator_host(id)));
     hosts.sort_unstable();
     hosts.dedup();
-    let ask = async |host| {
-        timeout(PATIENCE, network.call(&config.host_process_address(host), &GetLayout)).await.ok()?.ok()?
-    };
+    let ask = async |host| timeout(PATIENCE, ask_host(network, &config.host_process_address(host))).await.ok()?;
     let answers = join_all(hosts.into_iter().map(ask)).await;
     answers.into_iter().flatten().filter(VersionedLayout::is_valid).max_by_key(|layout| layout.version)
+}
+
+/// A new or restored folder does not show that the cluster version allows this question, but the other host's range does.
+async fn ask_host(network: &Arc<Network>, address: &str) -> Option<VersionedLayout> {
+    let offered = network.call(address, &SupportedVersions).await.ok()?;
+    model::version::activate(offered.oldest).ok()?;
+    network.call(address, &GetLayout).await.ok()?
 }

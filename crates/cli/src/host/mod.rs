@@ -72,6 +72,7 @@ pub struct Options {
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
     let Options { config: config_file, name, join, dir, secrets, overcommit } = options;
+    version::join_cluster();
     folder_version::check(&dir)?;
     let file = read_config(&config_file)?;
     let folder = HostFolder(std::path::absolute(dir)?);
@@ -132,7 +133,7 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) {
-    network.handle(|SupportedVersions| std::future::ready(Ok(version::SUPPORTED)));
+    network.handle(|SupportedVersions| std::future::ready(Ok(version::offered())));
     let own_shape = config.digest();
     let dir = folder.0.clone();
     network.handle(move |PinFolder { config_digest, version }| {

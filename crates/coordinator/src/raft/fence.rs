@@ -64,8 +64,7 @@ impl Peers {
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
         let generations = self.generations();
-        let is_allowed = version::active() >= FormatVersion::SECOND || generations != Generations::default();
-        *call.fence() = is_allowed.then_some(Fence { from: self.me, generations });
+        *call.fence() = version::allows(FormatVersion::V2).then_some(Fence { from: self.me, generations });
         let reply = self.call(peer, &call, timeout).await?;
         if self.generations().of(peer) != generations.of(peer) {
             return Err(CallError::Lost(format!("coordinator {peer} has moved")));

@@ -41,7 +41,7 @@ model::formats! {
         1 => entries: Vec<EntryRecord>,
         2 => previous: Option<EntryId>,
         3 => committed: Option<EntryId>,
-        4 => fence: Option<Fence>,
+        #[since(V2)] 4 => fence: Option<Fence>,
     }
 
     enum AppendRefusal { 0 => Conflict(0 => entry: EntryId), 1 => HigherVote(0 => vote: VoteRecord) }
@@ -51,20 +51,20 @@ model::formats! {
         1 => vote: VoteRecord,
         2 => last: Option<EntryId>,
         3 => handed_over_by: Option<VoteRecord>,
-        4 => fence: Option<Fence>,
+        #[since(V2)] 4 => fence: Option<Fence>,
     }
 
     struct VoteReply { 0 => vote: VoteRecord, 1 => is_granted: bool, 2 => last: Option<EntryId> }
-    call HandOver { 0 => from: VoteRecord, 1 => to: CoordinatorId, 2 => last: Option<EntryId>, 3 => fence: Option<Fence> }
+    call HandOver { 0 => from: VoteRecord, 1 => to: CoordinatorId, 2 => last: Option<EntryId>, #[since(V2)] 3 => fence: Option<Fence> }
 
     enum HandOverRefusal {
         0 => VoteChanged { 0 => expected: VoteRecord, 1 => actual: VoteRecord },
         1 => LogNotFlushed { 0 => expected: Option<EntryId>, 1 => actual: Option<EntryId> },
     }
 
-    call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord, 2 => fence: Option<Fence> }
-    call WhichTerm { 0 => fence: Option<Fence> }
-    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest, 2 => generations: Option<Generations> }
+    call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord, #[since(V2)] 2 => fence: Option<Fence> }
+    call WhichTerm { #[since(V2)] 0 => fence: Option<Fence> }
+    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest, #[since(V2)] 2 => generations: Option<Generations> }
     struct InspectReply { 0 => vote: Option<VoteRecord>, 1 => last: Option<EntryId>, 2 => has_lost_log: bool }
     call CopyImage {}
 
