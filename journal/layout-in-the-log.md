@@ -85,6 +85,10 @@ move would never start: two coordinators would wait for the third at its old add
 The file stays as it was at the founding, and `ConfigDigest` still covers it, because founding hosts are named by their
 positions there. An added host has the same file, and learns its id by its name.
 
+Adding a segment under writers found a race, in one run of four. A statement runs on the segments that there are when it is planned,
+but its snapshot may be older, and stamping the new segment panicked. Such a segment is now stamped as empty. Reading found two more of
+the kind, which have no test: a load could give files to a segment that was not in its plan, and log rejected rows on one that its log does not lie on.
+
 ### Moving a coordinator
 
 The earlier plan was Raft's own membership change. But ids from 0 to 2 are assumed throughout, and `rejoin` already makes an

@@ -158,6 +158,15 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_stamps_a_segment_that_was_added_later_as_empty() {
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
+        let snapshot = state.clone();
+        apply(&mut state, add_host("new", &[0])).unwrap();
+        let stamp = |at: &ClusterState| at.stamp(SegmentId(3), Term(1), state.epoch(), None).last_commit;
+        assert_eq!([stamp(&snapshot), stamp(&state)], [CommitNumber(0); 2]);
+    }
+
+    #[test]
     fn a_moved_home_keeps_the_old_copy_and_reuses_one_that_is_there() {
         let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
         apply(&mut state, move_home(0, 0, 2)).unwrap();

@@ -203,7 +203,10 @@ impl ClusterState {
 
     /// This state as a snapshot, for the primary of `tenure`.
     pub fn stamp(&self, segment: SegmentId, term: Term, tenure: Epoch, own: Option<OwnWrites>) -> SegmentStamp {
-        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
+        // A statement runs on the segments that there are now, and one may have been added since its snapshot.
+        let last_commit =
+            if segment.0 < self.layout.segment_count() { self.last_commit(segment) } else { CommitNumber(0) };
+        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit, own }
     }
 
     /// Builds a heartbeat for a copy of `segment`. `open` must have been listed before this state was read. `last` is
