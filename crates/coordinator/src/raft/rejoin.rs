@@ -10,7 +10,8 @@
 //!
 //! One other would not do: the one left out may be the only other holder of a commit. A peer that is itself waiting
 //! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
-//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from.
+//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from. An
+//! old disk may hold one that has lapsed, so it counts only if the remaining peer holds it too.
 //!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
 //! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
@@ -31,6 +32,7 @@ use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const LAPSED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In attempts.
@@ -158,12 +160,20 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();
+    let mut excused = None;
     for (peer, answer) in answers.await {
         match answer {
             Ok(memory) => heard.push((peer, Memory::from(memory))),
-            Err(_) if store.image().lost == Some(peer) => {}
+            Err(_) if store.image().lost == Some(peer) => excused = Some(peer),
             Err(_) => return Err(Obstacle::Silent(peer)),
         }
+    }
+    if let Some(lost) = excused
+        && !is_also_declared_lost_by(peers, lost, &heard).await
+    {
+        // Each attempt fetches a whole image.
+        tokio::time::sleep(LAPSED_RETRY_INTERVAL).await;
+        return Err(Obstacle::Silent(lost));
     }
     let mine = Memory::of(&store.image(), had_a_log);
     if would_lose_commits(mine, &heard) {
@@ -185,6 +195,12 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
         }
         None => Ok(Change::Vote(safe_vote(peers.me, mine.vote, &votes))),
     }
+}
+
+/// Whether the remaining peer holds the operator's declaration too.
+async fn is_also_declared_lost_by(peers: &Peers, lost: CoordinatorId, heard: &[(CoordinatorId, Memory)]) -> bool {
+    let [(remaining, _)] = heard else { return false };
+    peers.call(*remaining, &CopyImage, COPY_TIMEOUT).await.is_ok_and(|copy| Image::from(copy).lost == Some(lost))
 }
 
 /// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.
