@@ -14,6 +14,7 @@ use crate::drain::{Drain, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
+use crate::raft::Fence;
 use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::ShareContinuity;
 use crate::witness_file::AskWitness;
@@ -82,7 +83,7 @@ model::formats! {
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
-    #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool> }
+    #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
     #[since(V2)] call GetLayout {}
 }

@@ -25,7 +25,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
-use crate::raft::Peers;
+use crate::raft::{Fence, Peers};
 use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
 
@@ -41,6 +41,8 @@ pub(crate) struct Continuity(Arc<AtomicBool>);
 pub(crate) struct ShareContinuity {
     pub config_digest: ConfigDigest,
     pub is_log_current: Option<bool>,
+    /// A leader that was cut off and then replaced never hears of a later term, and would go on giving its verdict.
+    pub fence: Option<Fence>,
 }
 
 impl Call for ShareContinuity {
@@ -52,13 +54,14 @@ impl Call for ShareContinuity {
 
 impl Continuity {
     /// Only for a coordinator that has rejoined, since until then its log may be an old one.
-    pub fn serve(peers: &Peers) -> Continuity {
+    pub fn serve(peers: &Arc<Peers>) -> Continuity {
         let continuity = Continuity::default();
         let shared = continuity.clone();
         let own_digest = peers.config.digest();
-        peers.network.handle(move |ShareContinuity { config_digest, is_log_current }| {
+        let asked = peers.clone();
+        peers.network.handle(move |ShareContinuity { config_digest, is_log_current, fence }| {
             std::future::ready(if config_digest == own_digest {
-                Ok(shared.update(is_log_current))
+                asked.check_fence(fence).map(|()| shared.update(is_log_current))
             } else {
                 Err(SqlError::corrupted("the request is for a cluster of another shape"))
             })
@@ -280,7 +283,8 @@ impl Leader {
         loop {
             let is_log_current = vouching.verdict();
             let has_continuity = vouching.continuity.update(is_log_current);
-            let answer = peers.call(standby, &ShareContinuity { config_digest, is_log_current }, CALL_TIMEOUT).await;
+            let question = ShareContinuity { config_digest, is_log_current, fence: None };
+            let answer = peers.call_fenced(standby, question, CALL_TIMEOUT).await;
             if matches!(answer, Ok(true)) && !vouching.is_vouched_for() && vouching.makes_two(standby, has_continuity) {
                 vouching.witnesses.send_modify(Witnesses::vouch);
             }
@@ -290,6 +294,38 @@ impl Leader {
                 // The standbys are told at once. Until then a failover needs most hosts, which of two is both.
                 let _due = timeout(REDIAL_INTERVAL, vouching.vouched_for()).await;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interconnect::{Credentials, Network};
+    use model::config::{ClusterConfig, Generations};
+    use model::directory::Directory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replaced_leader_gives_no_standby_continuity() {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let mut founding = ClusterConfig::loopback(model::ClusterId(1), 3, 1, 5432).unwrap();
+        // A coordinator listens for the others on the second port of its host.
+        founding.hosts[0].port = port - 1;
+        let moved = founding.amended(2, [].into_iter(), &[0, 1, 2].map(HostId), Generations([0, 1, 0]));
+        let peers = |me, config: &ClusterConfig| {
+            let config = Arc::new(config.clone());
+            let network = Network::new(Credentials::new(config.cluster_id, b"key", None));
+            Arc::new(Peers { me: CoordinatorId(me), directory: Directory::new(config.clone()), config, network })
+        };
+        let standby = peers(0, &moved);
+        let continuity = Continuity::serve(&standby);
+        standby.network.listen(&moved.coordinator_address(standby.me)).await.unwrap();
+
+        for (leader, is_heeded) in [(peers(1, &founding), false), (peers(1, &moved), true)] {
+            let verdict = ShareContinuity { config_digest: moved.digest(), is_log_current: Some(true), fence: None };
+            assert_eq!(leader.call_fenced(standby.me, verdict, CALL_TIMEOUT).await.is_ok(), is_heeded);
+            assert_eq!(continuity.update(None), is_heeded);
         }
     }
 }

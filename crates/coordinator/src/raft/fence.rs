@@ -23,6 +23,7 @@ use model::{CoordinatorId, Result, SqlError};
 use super::Peers;
 use super::confirm::WhichTerm;
 use super::format::{Append, AskForVote, HandOver, InstallSnapshot};
+use crate::vouching::ShareContinuity;
 
 /// Who is calling, and the generations that it knows.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +47,7 @@ macro_rules! fenced {
     )*};
 }
 
-fenced!(Append, AskForVote, HandOver, InstallSnapshot, WhichTerm);
+fenced!(Append, AskForVote, HandOver, InstallSnapshot, ShareContinuity, WhichTerm);
 
 impl Peers {
     /// The generations as this process knows them. Its own is the one with which it started.
@@ -56,8 +57,8 @@ impl Peers {
         generations
     }
 
-    /// Makes one of Raft's calls.
-    pub(super) async fn call_fenced<C: Fenced>(
+    /// Makes a call that a replaced process must neither make nor answer.
+    pub(crate) async fn call_fenced<C: Fenced>(
         &self,
         peer: CoordinatorId,
         mut call: C,
@@ -72,7 +73,7 @@ impl Peers {
         Ok(reply)
     }
 
-    pub(super) fn check_fence(&self, fence: Option<Fence>) -> Result<()> {
+    pub(crate) fn check_fence(&self, fence: Option<Fence>) -> Result<()> {
         if admits(self.me, self.generations(), fence) {
             return Ok(());
         }

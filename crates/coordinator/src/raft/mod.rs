@@ -36,6 +36,7 @@ use tokio::sync::{SetOnce, watch};
 pub use self::bounds::check_size;
 pub use self::confirm::Verdict;
 use self::disk::Disk;
+pub use self::fence::Fence;
 pub use self::machine::Applied;
 use self::machine::Machine;
 pub use self::rejoin::DeclareLost;
