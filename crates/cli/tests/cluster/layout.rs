@@ -124,6 +124,33 @@ async fn a_new_hosts_segment_takes_new_tables_while_old_ones_stay_where_they_are
 }
 
 #[tokio::test]
+async fn a_transaction_that_is_older_than_a_segment_reads_and_writes_it() {
+    let cluster = three_hosts().await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE narrow AS SELECT generate_series(1, 100) AS n DISTRIBUTED BY (n)").await;
+    session.run("CREATE TABLE everywhere AS TABLE narrow DISTRIBUTED REPLICATED").await;
+    session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE narrow SET n = n + 1").await;
+    let _h3 = add_h3(&cluster, 1).await;
+    cluster.connect().await.run("CREATE TABLE other AS SELECT generate_series(1, 100) AS n").await;
+    session.run("CREATE TABLE wide AS TABLE narrow DISTRIBUTED BY (n); DELETE FROM wide WHERE n > 50").await;
+    let join = "SELECT count(*), sum(n), count(DISTINCT wide.gp_segment_id)
+                FROM wide JOIN narrow USING (n) JOIN everywhere USING (n)";
+    assert_eq!(session.rows(join).await, ["49|1274|4"]);
+    session.run("COMMIT").await;
+    assert_eq!(session.rows(join).await, ["49|1274|4"]);
+}
+
+#[tokio::test]
+async fn an_added_host_witnesses_the_log() {
+    let cluster = three_hosts().await;
+    let _h3 = add_h3(&cluster, 1).await;
+    cluster.connect().await.run("CREATE VIEW later AS SELECT 1").await;
+    let witness = |host: std::path::PathBuf| std::fs::read(host.join("witness")).unwrap();
+    let all_agree = || ["h0", "h1", "h2"].map(|it| witness(cluster.dir().join(it)) == witness(cluster.scratch("h3")));
+    eventually("h3 holds what the others hold", async || (all_agree() == [true; 3]).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_replaced_coordinator_that_keeps_running_is_part_of_no_majority() {
     let cluster = three_hosts().await;
     let _h3 = add_h3(&cluster, 0).await;
