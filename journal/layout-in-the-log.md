@@ -112,7 +112,7 @@ fault. The one difference was a script that drops its table's first column, whic
 
 - Choosing new homes, throttling the moves, and moving rows so that a narrow table widens.
 - A new segment has no copy until its host runs, and queries wait for it, since every stage runs on every segment.
-- If all three logs are rewound past a change of layout, the hosts keep the later layout, and its version can be used twice.
-  A copy that outlives the rewind then keeps its old probes.
+- A change is followed by an empty commit, which half of the hosts of both layouts must witness, so a log that lacks it is refused.
+  If the leader fails between the two and all three logs are then rewound, the hosts keep the later layout, and its version can be used twice.
 - The history shows a coordinator's present host for its earlier elections too.
 - A move does not renew the certificate that clients see, and an added host cannot change its address.

@@ -52,7 +52,7 @@ impl Leader {
         self.versioned_layout().amend(&self.log.peers.config)
     }
 
-    /// Returns when the change is in the log. Copies and coordinators move afterwards.
+    /// Returns when the change is in the log, and the hosts have witnessed it. Copies and coordinators move afterwards.
     pub async fn change_layout(self: &Arc<Self>, change: LayoutChange) -> Result<()> {
         // A task of its own, so that a caller that goes away cannot release the lock while a proposal is in flight.
         let leader = self.clone();
@@ -60,7 +60,7 @@ impl Leader {
         changed.map_err(|error| SqlError::internal(error.to_string()))?
     }
 
-    async fn check_and_propose(&self, change: LayoutChange) -> Result<()> {
+    async fn check_and_propose(self: &Arc<Self>, change: LayoutChange) -> Result<()> {
         let _one_at_a_time = self.changing_layout.lock().await;
         if let Some(lost_commits) = self.confirm_and_check_log().await? {
             return Err(lost_commits);
@@ -72,8 +72,13 @@ impl Leader {
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
         }
         tracing::info!("proposing {change:?}");
+        let before = self.applied();
         match self.log.propose(self.term(), vec![Command::ChangeLayout(change)]).await.as_deref() {
-            Some([Ok(_)]) => Ok(()),
+            Some([Ok(_)]) if self.have_witnessed_layout(&before.state).await => Ok(()),
+            Some([Ok(_)]) => Err(SqlError::new(
+                SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+                "the layout has changed, but too few hosts recorded that before a failover or a time-out",
+            )),
             Some([Err(Rejection::Failed(error))]) => Err(error.clone()),
             Some(_) => Err(SqlError::interrupted("the cluster changed meanwhile")),
             None => {

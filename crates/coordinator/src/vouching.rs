@@ -24,10 +24,10 @@ use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Leader;
 use crate::raft::{Fence, Peers};
 use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
+use crate::{Changes, Leader};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a process that refuses connections, as one does that is about to start.
@@ -211,6 +211,18 @@ impl Leader {
         awaited.send_modify(|awaited| *awaited = Some(required).max(*awaited));
         let recorded = async { Ok(witnesses.subscribe().wait_for(is_recorded).await.is_ok()) };
         timeout(FAILOVER_PATIENCE, self.while_leading(recorded)).await == Ok(Ok(true))
+    }
+
+    /// Makes an empty commit, and returns whether a log that lacks it would be noticed. Such a log may ask the hosts of
+    /// the layout `before`, so half of those must hold it too.
+    pub(crate) async fn have_witnessed_layout(self: &Arc<Self>, before: &ClusterState) -> bool {
+        let transaction = self.begin();
+        let txn = transaction.id();
+        let Ok(applied) = transaction.commit(Changes::default()).await else { return false };
+        let mut witnesses = self.vouching.witnesses.subscribe();
+        let recorded = async { Ok(witnesses.wait_for(|it| it.enough_have_recorded(before, applied)).await.is_ok()) };
+        self.have_witnessed(Watermark { applied, txn }, false).await
+            && timeout(FAILOVER_PATIENCE, self.while_leading(recorded)).await == Ok(Ok(true))
     }
 
     pub(crate) async fn consult_witnesses(&self) -> Infallible {

@@ -342,6 +342,21 @@ async fn a_log_that_lacks_only_a_change_to_the_catalog_is_refused_though_it_is_o
     assert_eq!(cluster.connect().await.value("TABLE later").await, "1");
 }
 
+#[tokio::test]
+async fn a_log_that_lacks_only_a_change_of_layout_is_refused() {
+    let cluster = Cluster::start(crate::LEDGERLINE, 3, 1).await;
+    cluster.down().await;
+    let old = contents((0..3).map(|id| raft_file(&cluster, id)));
+    cluster.up().await;
+    cluster.connect().await.run("SELECT gp_move_home(0, 'h0', 'h2')").await;
+    cluster.down().await;
+
+    put_back(&old);
+    start_hosts(&cluster).await;
+    let refusal = Session::open(&cluster.dsn()).await.err().expect("a client was let in");
+    assert!(refusal.contains(LOST_COMMITS), "{refusal}");
+}
+
 /// Starts only these hosts, and waits until they have a leader.
 async fn start_only(cluster: &Cluster, hosts: &[&str]) -> Vec<tokio::process::Child> {
     let config = format!("--config={}", cluster.dir().join("cluster.toml").display());
