@@ -15,7 +15,7 @@ use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::Fence;
-use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
+use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::ShareContinuity;
 use crate::witness_file::AskWitness;
 use model::version::FormatVersion;
@@ -82,6 +82,7 @@ model::formats! {
     struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion, #[since(V2)] 2 => layout_version: Option<u64> }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
+    struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }

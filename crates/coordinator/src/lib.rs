@@ -60,5 +60,5 @@ pub use raft::{DeclareLost, last_scrub};
 pub use routes::Route;
 pub use snapshot::Snapshot;
 pub use transaction::{Changes, Transaction};
-pub use version::{PinFolder, RaiseVersion, SupportedVersions};
+pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use witness_file::serve_as_witness;

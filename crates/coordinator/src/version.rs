@@ -16,7 +16,7 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
-use model::version::{FormatVersion, VersionRange};
+use model::version::{self, FormatVersion, VersionRange};
 use model::{Result, SqlError, SqlState};
 use protocol::Command;
 use tokio::time::timeout;
@@ -42,9 +42,24 @@ impl Call for RaiseVersion {
 pub struct SupportedVersions;
 
 impl Call for SupportedVersions {
-    type Reply = VersionRange;
+    type Reply = HostVersions;
     const NAME: &'static str = "supported_versions";
     const LANE: Lane = Lane::Control;
+}
+
+/// The versions that a host's build supports, and the one that it is using.
+pub struct HostVersions {
+    pub(crate) oldest: FormatVersion,
+    pub(crate) newest: FormatVersion,
+    /// The cluster version as far as the host knows it. `None` at the first.
+    pub active: Option<FormatVersion>,
+}
+
+impl HostVersions {
+    pub fn of_this_process() -> HostVersions {
+        let VersionRange { oldest, newest } = version::SUPPORTED;
+        HostVersions { oldest, newest, active: version::allows(FormatVersion::V2).then(version::active) }
+    }
 }
 
 /// Asked of a host process, which refuses if it does not support the version.
@@ -76,7 +91,10 @@ impl Leader {
     async fn raise_version(&self, version: FormatVersion) -> Result<FormatVersion> {
         self.confirm().await?;
         if version > self.applied().state.version() {
-            let lack = |range: VersionRange| (!range.contains(version)).then(|| format!("it supports only {range}"));
+            let lack = |HostVersions { oldest, newest, active: _ }| {
+                let range = VersionRange { oldest, newest };
+                (!range.contains(version)).then(|| format!("it supports only {range}"))
+            };
             self.require_of_every_host(&SupportedVersions, lack).await?;
             let pin = PinFolder { config_digest: self.log.peers.config.digest(), version };
             self.require_of_every_host(&pin, |()| None).await?;

@@ -94,9 +94,9 @@ async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<Ver
     answers.into_iter().flatten().filter(VersionedLayout::is_valid).max_by_key(|layout| layout.version)
 }
 
-/// A new or restored folder does not show that the cluster version allows this question, but the other host's range does.
+/// A new or restored folder does not show that the cluster version allows this question, but the other host knows.
 async fn ask_host(network: &Arc<Network>, address: &str) -> Option<VersionedLayout> {
-    let offered = network.call(address, &SupportedVersions).await.ok()?;
-    model::version::activate(offered.oldest).ok()?;
+    let cluster_version = network.call(address, &SupportedVersions).await.ok()?.active?;
+    model::version::activate(cluster_version).ok()?;
     network.call(address, &GetLayout).await.ok()?
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, CheckWatermark, GetClusterStatus, PinFolder, SupportedVersions};
+use coordinator::{AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, SupportedVersions};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -135,7 +135,7 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) {
-    network.handle(|SupportedVersions| std::future::ready(Ok(version::offered())));
+    network.handle(|SupportedVersions| std::future::ready(Ok(HostVersions::of_this_process())));
     let own_shape = config.digest();
     let dir = folder.0.clone();
     network.handle(move |PinFolder { config_digest, version }| {
