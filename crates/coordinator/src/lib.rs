@@ -11,6 +11,7 @@
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
+//! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
@@ -30,6 +31,7 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
+mod layout;
 mod leader;
 mod leadership;
 mod locks;
@@ -48,6 +50,7 @@ pub use cluster_status::{
 };
 pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
+pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use locks::HeldLocks;
@@ -57,5 +60,5 @@ pub use raft::{DeclareLost, last_scrub};
 pub use routes::Route;
 pub use snapshot::Snapshot;
 pub use transaction::{Changes, Transaction};
-pub use version::{PinFolder, RaiseVersion, SupportedVersions};
+pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use witness_file::serve_as_witness;

@@ -12,6 +12,7 @@ use model::{
 };
 use roaring::RoaringBitmap;
 
+use crate::layout::VersionedLayout;
 use crate::lineage::Lineage;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
 use crate::outcomes::Outcomes;
@@ -27,7 +28,10 @@ model::formats! {
         0 => hosts: Vec<Host>,
         1 => homes: Vec<[Place; 2]>,
         2 => coordinators: Vec<HostId>,
+        #[since(V2)] 3 => generations: Option<model::config::Generations>,
     }
+
+    struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }
 
     struct Host {
         0 => name: String,
