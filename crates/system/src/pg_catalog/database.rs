@@ -1,7 +1,7 @@
 //! The things of which Ledgerline has exactly one: a database, an encoding, a way to sort text and to store a table.
 
 use model::catalog::DATABASE;
-use model::{Registry, RoleId, Type};
+use model::{Registry, RoleId, SqlError, Type};
 
 use super::types::no_routine;
 use crate::listing::PG_CATALOG;
@@ -31,8 +31,11 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(name.unwrap_or_default().into_value())
         }),
         function("pg_char_to_encoding", &[Type::Name], Type::Int4, |_, args| {
-            Ok(if args.text(0).replace('-', "").eq_ignore_ascii_case(ENCODING.1) { ENCODING.0 } else { -1 }
-                .into_value())
+            let letters = |name: &str| name.replace(['-', '_'], "").to_ascii_uppercase();
+            let number = ENCODING_NAMES.split(' ').position(|name| letters(name) == letters(args.text(0)));
+            // Any other name may be one of the aliases that PostgreSQL knows.
+            let unknown = || SqlError::unsupported(format!("the encoding name \"{}\"", args.text(0)));
+            Ok((number.ok_or_else(unknown)? as i32).into_value())
         }),
         function("pg_tablespace_location", &[Type::Oid], Type::Text, |_, _| Ok("".into_value())),
     ],

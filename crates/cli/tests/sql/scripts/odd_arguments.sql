@@ -11,6 +11,9 @@ SELECT format_type(600, 100);
 SELECT format_type(1186, 2147418115);
 SELECT interval '1.999999999999999999 days'::text, interval '-1.999999999999999999 days'::text, interval '1.5 days'::text, interval '1.999999999999999999 weeks'::text;
 SELECT n, pg_encoding_to_char(n) FROM generate_series(-1, 43) n;
+SELECT n, pg_char_to_encoding(pg_encoding_to_char(n)), pg_char_to_encoding('utf-8') FROM generate_series(0, 41) n;
+-- expect: 0A000
+SELECT pg_char_to_encoding('unicode');
 SELECT * FROM pg_get_keywords();
 -- expect: 0A000
 SELECT (1, 2) IN ((2, 3), NULL);
