@@ -152,6 +152,7 @@ impl Dispatch {
 
         let leader = &self.view.leader;
         let segments = leader.segments();
+        copy_files::check_reject_log(&self.query, &self.view.catalog, segments)?;
         let candidates = planner::segments_with_every_copy(&self.query.root, segments);
         let first = rand::random_range(0..candidates);
         let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
@@ -165,7 +166,7 @@ impl Dispatch {
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
         }
-        let query = copy_files::look_up(&self.query, &self.dispatcher, leader).await?;
+        let query = copy_files::look_up(&self.query, &self.dispatcher, leader, segments).await?;
         self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
     }
 
