@@ -223,3 +223,23 @@ and one that added `1 day` could add `24 hours`. The text of such a column is no
 ## The timeouts, looked into
 
 All 21 saved timeouts were classified and mended afterwards: see [probing for empty inputs](emptiness-probes.md).
+
+## A million again, with probes
+
+These runs used development builds, with their assertions, on 20 VMs of 8 cores. VM *i*, from 14 to 33, ran from the seed *first* + 1000 *i* with `FUZZ_CLIENTS=10`.
+
+### The seventh run failed
+
+`2937392` ran 128 rounds on each VM, with 8000000 as the first seed. 1,277,299 statements agreed, of which 1,054,561 were answered queries, and none gave other rows.
+Six errors of Ledgerline's alone were tolerated, 521 statements depended on the order of evaluation or analysis, and PostgreSQL gave up on 2,171. There were three findings.
+
+- **Seed 8024022: an overflow that PostgreSQL does not raise.** In a subquery's `inner.f = outer.a + outer.a`, the sum is a join's key, so it was computed for every outer value
+  although the inner table was empty. An exact subquery's domain now passes a gate that opens only if there is an inner row. See `outer_values_of_empty_subqueries.sql`.
+  My first version also spared a condition on outer values alone, which PostgreSQL tests before it reads a row. There is no gate if reading the inner rows again could
+  fail or give other rows, so the error remains possible there. And PostgreSQL does raise it where it makes a NOT EXISTS a hash join, while Ledgerline now does not.
+- **Seed 8026027: a timeout, with no large join in it.** Under `motion_buffer_bytes = 1` each relayed motion cut its batches into smaller ones. They were never joined again,
+  because `reencode` gave each its own dictionary, so 48,000 rows crossed each later motion a few at a time. I first blamed the WITH query that stored them, and had it join
+  tiny batches. That alone did not help: on an idle VM the statement took 10.5 s before and 18.9 s after, in one run each. Now a few rows with dictionaries of their own are flattened
+  so that they can be joined, and with both changes it takes 1.2 to 2.5 s.
+- **Seed 8030123: another SQLSTATE.** A name in a LATERAL item was both ambiguous and a column of the table being updated. PostgreSQL reports the second first.
+  See `two_mistakes_at_once.sql`. If both of the name's tables are off limits, Ledgerline always calls it ambiguous, and PostgreSQL does only if one join holds them both.
