@@ -27,7 +27,7 @@ pub enum LayoutChange {
     MoveHome { segment: SegmentId, from: HostId, to: HostId },
     /// Retires a host that has no copy and no coordinator left.
     RetireHost(HostId),
-    /// Records that a coordinator runs on another host, which has none.
+    /// Moves a coordinator to a host that has none, and begins its next generation.
     MoveCoordinator { coordinator: CoordinatorId, from: HostId, to: HostId },
 }
 
@@ -98,7 +98,11 @@ impl ClusterState {
                 require(position < COORDINATORS, "there is no such coordinator")?;
                 require(layout.coordinators.get(position) == Some(&from), "the coordinator is not on that host")?;
                 require(!layout.coordinators.contains(&to), "the host has a coordinator already")?;
+                // Of two coordinators on one host, the later takes its ports after the earlier's.
+                let is_last = !layout.coordinators[position + 1..].contains(&from);
+                require(is_last, "the host's other coordinator must move first")?;
                 layout.coordinators[position] = to;
+                layout.generations.get_or_insert_default().0[position] += 1;
             }
         }
         Ok(layout)
@@ -151,6 +155,15 @@ mod tests {
         state.apply(Term(1), &Command::AddCopy { segment: SegmentId(1), host: HostId(0) }).unwrap();
         apply(&mut state, add_host("new", &[0, 0])).unwrap();
         assert_eq!([copies(&state, 3), copies(&state, 4)], [[(3, 0), (0, 3)], [(3, 1), (0, 4)]]);
+    }
+
+    #[test]
+    fn a_snapshot_stamps_a_segment_that_was_added_later_as_empty() {
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
+        let snapshot = state.clone();
+        apply(&mut state, add_host("new", &[0])).unwrap();
+        let stamp = |at: &ClusterState| at.stamp(SegmentId(3), Term(1), state.epoch(), None).last_commit;
+        assert_eq!([stamp(&snapshot), stamp(&state)], [CommitNumber(0); 2]);
     }
 
     #[test]
