@@ -243,3 +243,13 @@ Six errors of Ledgerline's alone were tolerated, 521 statements depended on the 
   so that they can be joined, and with both changes it takes 1.2 to 2.5 s.
 - **Seed 8030123: another SQLSTATE.** A name in a LATERAL item was both ambiguous and a column of the table being updated. PostgreSQL reports the second first.
   See `two_mistakes_at_once.sql`. If both of the name's tables are off limits, Ledgerline always calls it ambiguous, and PostgreSQL does only if one join holds them both.
+
+### The eighth run failed too, by one timeout
+
+`17c3337`, which has those three fixes, ran 70 to 174 rounds on each VM, by its speed, with 9000000 as the first seed. 1,285,196 statements agreed, of which 1,061,176 were answered queries.
+None gave other rows, and no process panicked or passed its cap. Five errors of Ledgerline's alone were tolerated, and 524 statements depended on the order of evaluation or analysis.
+
+**Seed 9033087 timed out, and is not mended.** With 29 rules disabled, `predicate_pushdown` among them, it has an outer join in which about 29,000 rows of one side have the same key,
+and it seems that about as many of the other do. A condition that uses only the kept side, `r8.c = 'b289' OR r8.f < r8.f`, is tested for each of those pairs and rejects nearly all of them.
+So the join is busy but makes no rows, and the fuzzer called it "not progressing". A replay showed one segment computing in that join, and not waiting. Under default settings the statement takes 0.1 s.
+The probes cannot help, since no input of that join is empty. The fix would be for a hash join to test such a condition once for each row of its side, before it looks for matches.
