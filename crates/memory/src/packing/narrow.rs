@@ -13,11 +13,16 @@ use arrow::array::*;
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
-use model::copying::{self, look_up, take_nulls};
+use model::copying::{self, look_up, prefetch, take_nulls};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result};
 
 use super::{Integer, malformed};
+
+const RUNS_AHEAD: usize = 4;
+/// Beyond this much of a run, the processor reads ahead by itself.
+const MOST_PREFETCHED_BYTES: usize = 1024;
+const LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub struct NarrowBatch {
@@ -106,7 +111,9 @@ impl Distances {
         if joined.width > 0 {
             joined.bytes = with_unsigned!(joined.width, U => {
                 let mut distances = Vec::<U>::with_capacity(rows);
-                for (Narrow { distances: part, .. }, run) in runs {
+                runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
+                for (position, (Narrow { distances: part, .. }, run)) in runs.iter().enumerate() {
+                    runs.get(position + RUNS_AHEAD).inspect(|run| prefetch_run(run));
                     let shift = (part.base - joined.base) as U;
                     part.append(run.clone(), &mut distances, |distance| shift.wrapping_add(distance as U));
                 }
@@ -134,6 +141,15 @@ impl Distances {
             out.extend(bytes.as_chunks().0.iter().map(|distance| convert(W::from_le_bytes(*distance) as u64)))
         })
     }
+}
+
+/// Runs are short, far apart and no longer in the cache, so the processor would otherwise wait for each in turn.
+#[inline]
+fn prefetch_run((column, run): &(&Narrow, Range<usize>)) {
+    let Distances { width, bytes, .. } = &column.distances;
+    let start = run.start * width;
+    let length = (run.len() * width).min(MOST_PREFETCHED_BYTES);
+    (start..start + length + LINE_BYTES).step_by(LINE_BYTES).for_each(|position| prefetch(bytes, position));
 }
 
 impl From<ArrayRef> for NarrowColumn {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -218,21 +219,23 @@ impl Outlet {
         let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
         let mut next = || self.meter.time(|| messages.next()).transpose();
         let mut message = next()?;
-        while let Some((stop, batch)) = message.take() {
-            if is_final {
-                message = next()?;
+        // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
+        let mut waiting = Vec::new();
+        while let Some((stop, batch)) = message {
+            message = next()?;
+            let has_more = message.as_ref().is_some_and(|(following, _)| *following == stop);
+            let to = (stop != everyone).then_some(stop);
+            let mut send = Box::pin(self.sender.send_narrow(to, batch, is_final && !has_more && to.is_some()));
+            match futures::poll!(&mut send) {
+                Poll::Ready(sent) => sent?,
+                Poll::Pending => waiting.push(send),
             }
-            if stop == everyone {
-                self.sender.send_narrow(None, batch, false).await?;
-            } else {
-                let is_last = is_final && message.as_ref().is_none_or(|(following, _)| *following != stop);
-                self.sender.send_narrow(Some(stop), batch, is_last).await?;
-            }
-            if !is_final {
-                message = next()?;
+            // A receiver's messages must arrive in order.
+            if has_more || to.is_none() {
+                try_join_all(waiting.drain(..)).await?;
             }
         }
-        Ok(())
+        try_join_all(waiting).await.map(drop)
     }
 
     /// Keeps the order of rows, unless it sends them round robin.
