@@ -113,7 +113,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
-    setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
+    setting("ledgerline.motion_buffer_bytes", "2097152", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
