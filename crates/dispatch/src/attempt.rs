@@ -117,7 +117,7 @@ impl Attempt<'_> {
     }
 
     fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
-        let mut need = executor::memory_need(plan, plan_bytes, &self.tuning);
+        let mut need = executor::memory_need(plan, plan_bytes, &self.tuning.for_plan(plan));
         if self.is_memory_retry {
             need.minimum = need.minimum.max(self.view.leader.generous_minimum());
             need.wanted = need.wanted.max(need.minimum);
@@ -157,13 +157,13 @@ impl Attempt<'_> {
         let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
         Job {
             query,
+            tuning: self.tuning.for_plan(&plan),
             plan,
             plan_bytes,
             minimum: need.minimum,
             most_workers: if self.is_memory_retry { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),
             context: self.context.clone(),
-            tuning: self.tuning,
         }
     }
 

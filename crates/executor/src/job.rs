@@ -8,6 +8,7 @@ use model::{Batch, QueryId, Result, RuleSet, Site};
 use plan::physical::{NodeMetrics, Plan};
 use tokio::sync::mpsc;
 
+use crate::runtime::phases;
 use crate::tables::Tables;
 
 /// What every site of a query is told.
@@ -31,12 +32,22 @@ pub struct Job {
 pub struct Tuning {
     /// Makes every operator that can spill do so. It is meant for tests.
     pub force_spill: bool,
-    /// What each motion may buffer at each end.
+    /// What each motion may buffer at each end. In a job, which has been through [`Tuning::for_plan`], it is for each leg.
     pub motion_buffer_bytes: usize,
     /// The number of rows at which a new column file counts as full. Tests set it low.
     pub file_rows: u32,
     /// For tests: the seed by which batches are given random forms between operators.
     pub reencode: Option<NonZeroU32>,
+}
+
+impl Tuning {
+    /// The two legs of a relayed motion share its buffer. A load gets half as well, because a buffer mixes its rows
+    /// with other senders', and scans skip more of a table that kept its order.
+    #[must_use]
+    pub fn for_plan(self, plan: &Plan) -> Self {
+        let is_halved = plan.grid.has_relays() || !phases::loading(&plan.root).is_empty();
+        Self { motion_buffer_bytes: self.motion_buffer_bytes.div_ceil(if is_halved { 2 } else { 1 }), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

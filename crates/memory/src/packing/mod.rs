@@ -18,7 +18,7 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::is_worth_keeping;
 use model::{Layout, Result, SqlError, bits, strings};
 
-use self::narrow::{Distances, Form, Meaning, Narrow};
+use self::narrow::{Distances, Form, Meaning, Narrow, Span};
 pub use self::narrow::{NarrowBatch, NarrowColumn};
 use crate::make_room;
 
@@ -190,11 +190,11 @@ fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut V
 
 /// Writes what [`pack_integers`] would, though perhaps with a wider range.
 fn pack_distances(distances: &Distances, rows: usize, compression: Compression, out: &mut Vec<u8>) {
-    let whole_bytes = 8 * distances.width;
+    let whole_bytes = 8 * distances.span.width;
     let is_cut = compression == Compression::Tight && whole_bytes <= 32;
-    let width = if is_cut { bits::width_of(distances.limit) } else { whole_bytes };
+    let width = if is_cut { bits::width_of(distances.span.limit) } else { whole_bytes };
     out.push(if width > 32 { VERBATIM } else { width as u8 });
-    out.extend(distances.base.to_le_bytes());
+    out.extend(distances.span.base.to_le_bytes());
     if width == whole_bytes {
         return out.extend_from_slice(&distances.bytes);
     }
@@ -316,13 +316,14 @@ impl<'a> Input<'a> {
         let [bits] = self.fixed()?;
         let base = T::wrap(i128::from_le_bytes(self.fixed()?)).into();
         let limit = !u64::MAX.unbounded_shl(bits.into());
+        let span = |width| Span { base, limit, width };
         Ok(match usize::from(bits) {
-            bits @ (0 | 8 | 16 | 32) => Distances { base, limit, width: bits / 8, bytes: self.share(rows * bits / 8)? },
+            bits @ (0 | 8 | 16 | 32) => Distances { span: span(bits / 8), bytes: self.share(rows * bits / 8)? },
             bits @ 1..32 => {
                 let distances = unpack_bits(self.take(bits::packed_bytes(rows, bits))?, bits, rows);
-                Distances { base, limit, width: 4, bytes: distances.into() }
+                Distances { span: span(4), bytes: distances.into() }
             }
-            _ if size_of::<T>() == 8 => Distances { base: 0, limit: u64::MAX, width: 8, bytes: self.share(rows * 8)? },
+            _ if size_of::<T>() == 8 => Distances { span: Span::WHOLE, bytes: self.share(rows * 8)? },
             _ => return Err(malformed()),
         })
     }

@@ -53,15 +53,34 @@ pub(super) enum Meaning {
     Keys(DictionaryValues),
 }
 
-/// Integers as their distances from `base`, in little-endian order and not necessarily aligned.
+/// Integers as their distances from a base, in little-endian order and not necessarily aligned.
 #[derive(Clone)]
 pub(super) struct Distances {
+    pub span: Span,
+    pub bytes: Buffer,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Span {
     pub base: i128,
     /// No distance is greater.
     pub limit: u64,
-    /// The bytes of one distance: 0, 1, 2 or 4. It is 8 for 64-bit integers that are kept whole, with a `base` of 0.
+    /// The bytes of one distance: 0, 1, 2 or 4. It is 8 only in [`Span::WHOLE`].
     pub width: usize,
-    pub bytes: Buffer,
+}
+
+impl Span {
+    /// For 64-bit integers that are kept as they are.
+    pub const WHOLE: Span = Span { base: 0, limit: u64::MAX, width: 8 };
+
+    /// Chooses how to hold integers in this range. `None` if no width will do.
+    fn of(least: i128, greatest: i128, meaning: &Meaning) -> Option<Self> {
+        let Ok(limit) = u32::try_from(greatest.abs_diff(least)) else {
+            return matches!(meaning, Meaning::Integers(Layout::I64)).then_some(Self::WHOLE);
+        };
+        let width = limit.checked_ilog2().map_or(0, |top_bit| (top_bit as usize / 8 + 1).next_power_of_two());
+        Some(Span { base: least, limit: limit.into(), width })
+    }
 }
 
 /// Evaluates `$body` with `$T` as the unsigned type of this width, which is not 0.
@@ -81,50 +100,38 @@ macro_rules! with_unsigned {
 }
 
 impl Distances {
-    /// Chooses how to hold integers in this range, and leaves `bytes` empty. `None` if no width will do.
-    fn spanning(least: i128, greatest: i128, meaning: &Meaning) -> Option<Self> {
-        let empty = |base, limit, width| Some(Distances { base, limit, width, bytes: Buffer::default() });
-        match u32::try_from(greatest.abs_diff(least)) {
-            Ok(0) => empty(least, 0, 0),
-            Ok(limit) => empty(least, limit.into(), (limit.ilog2() as usize / 8 + 1).next_power_of_two()),
-            Err(_) if matches!(meaning, Meaning::Integers(Layout::I64)) => empty(0, u64::MAX, 8),
-            Err(_) => None,
-        }
-    }
-
     fn gather<T: Integer>(values: &[T], range: (T, T), order: &[u32], meaning: &Meaning) -> Option<Self> {
-        let mut distances = Self::spanning(range.0.into(), range.1.into(), meaning)?;
-        let base = T::wrap(distances.base);
-        if distances.width > 0 {
-            distances.bytes = with_unsigned!(distances.width, U => {
-                Buffer::from_vec(look_up(values, order, |value| value.distance(base) as U))
-            });
-        }
-        Some(distances)
+        let span = Span::of(range.0.into(), range.1.into(), meaning)?;
+        let base = T::wrap(span.base);
+        let bytes = match span.width {
+            0 => Buffer::default(),
+            width => with_unsigned!(width, U => look_up(values, order, |value| value.distance(base) as U).into()),
+        };
+        Some(Self { span, bytes })
     }
 
     fn join(runs: &[(&Narrow, Range<usize>)], rows: usize) -> Option<Self> {
-        let parts = runs.iter().map(|(column, _)| &column.distances);
-        let least = parts.clone().map(|part| part.base).min()?;
-        let greatest = parts.map(|part| part.base.saturating_add(part.limit.into())).max()?;
-        let mut joined = Self::spanning(least, greatest, &runs[0].0.meaning)?;
-        if joined.width > 0 {
-            joined.bytes = with_unsigned!(joined.width, U => {
-                let mut distances = Vec::<U>::with_capacity(rows);
-                runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
-                for (position, (Narrow { distances: part, .. }, run)) in runs.iter().enumerate() {
-                    runs.get(position + RUNS_AHEAD).inspect(|run| prefetch_run(run));
-                    let shift = (part.base - joined.base) as U;
-                    part.append(run.clone(), &mut distances, |distance| shift.wrapping_add(distance as U));
-                }
-                Buffer::from_vec(distances)
-            });
+        let spans = runs.iter().map(|(column, _)| column.distances.span);
+        let least = spans.clone().map(|span| span.base).min()?;
+        let greatest = spans.map(|span| span.base.saturating_add(span.limit.into())).max()?;
+        let span = Span::of(least, greatest, &runs[0].0.meaning)?;
+        if span.width == 0 {
+            return Some(Self { span, bytes: Buffer::default() });
         }
-        Some(joined)
+        runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
+        with_unsigned!(span.width, U => {
+            let mut joined = Vec::<U>::with_capacity(rows);
+            for (position, (Narrow { distances, .. }, run)) in runs.iter().enumerate() {
+                runs.get(position + RUNS_AHEAD).into_iter().for_each(prefetch_run);
+                let shift = (distances.span.base - span.base) as U;
+                distances.append(run.clone(), &mut joined, |distance| shift.wrapping_add(distance as U));
+            }
+            Some(Self { span, bytes: joined.into() })
+        })
     }
 
     pub fn widen<T: Integer>(&self, run: Range<usize>) -> ScalarBuffer<T> {
-        let base = T::wrap(self.base);
+        let base = T::wrap(self.span.base);
         let mut values = Vec::with_capacity(run.len());
         self.append(run, &mut values, |distance| base.plus(distance));
         values.into()
@@ -133,11 +140,12 @@ impl Distances {
     /// Appends what `convert` makes of each distance in `run`.
     #[inline]
     pub fn append<U>(&self, run: Range<usize>, out: &mut Vec<U>, convert: impl Fn(u64) -> U) {
-        let bytes = &self.bytes[run.start * self.width..run.end * self.width];
-        if self.width == 0 {
+        let width = self.span.width;
+        let bytes = &self.bytes[run.start * width..run.end * width];
+        if width == 0 {
             return out.extend(run.map(|_| convert(0)));
         }
-        with_unsigned!(self.width, W => {
+        with_unsigned!(width, W => {
             out.extend(bytes.as_chunks().0.iter().map(|distance| convert(W::from_le_bytes(*distance) as u64)))
         })
     }
@@ -146,7 +154,7 @@ impl Distances {
 /// Runs are short, far apart and no longer in the cache, so the processor would otherwise wait for each in turn.
 #[inline]
 fn prefetch_run((column, run): &(&Narrow, Range<usize>)) {
-    let Distances { width, bytes, .. } = &column.distances;
+    let Distances { span: Span { width, .. }, bytes } = &column.distances;
     let start = run.start * width;
     let length = (run.len() * width).min(MOST_PREFETCHED_BYTES);
     (start..start + length + LINE_BYTES).step_by(LINE_BYTES).for_each(|position| prefetch(bytes, position));
