@@ -13,6 +13,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use model::{Result, Site, SqlError};
 
+/// Waking a reader costs about as much as its work on a message of this size.
+const FEW_BYTES: usize = 32 << 10;
+
 /// From a sender to a receiver.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Notice {
@@ -90,6 +93,8 @@ pub struct Inbox<T> {
     allowances_used: usize,
     hung_up: bool,
     is_read_by_sender: bool,
+    /// Whether the reader would sooner sleep until the last stream ends than be woken for a few rows.
+    pub is_unhurried: bool,
     /// What the driver must now send.
     pub answers: Vec<(Site, Answer)>,
 }
@@ -113,6 +118,7 @@ impl<T> Default for Inbox<T> {
             allowances_used: 0,
             hung_up,
             is_read_by_sender,
+            is_unhurried: false,
             answers,
         }
     }
@@ -174,10 +180,16 @@ impl<T> Inbox<T> {
         self.ended_streams == self.streams.len()
     }
 
-    /// Whether the reader asks for particular senders, as a merge does. Any other reader needs waking only when rows
-    /// arrive or the last stream ends.
-    pub fn is_read_by_sender(&self) -> bool {
-        self.is_read_by_sender
+    /// Whether to wake a reader for this notice, although other streams have yet to end.
+    pub fn is_worth_waking_for(&self, notice: Notice) -> bool {
+        match notice {
+            // A merge may be waiting for this very sender.
+            _ if self.is_read_by_sender => true,
+            // These rows hold up nobody: their sender has ended, and they take nothing from the pool.
+            Notice::Rows { bytes: ..=FEW_BYTES, granted: false, total: Some(_), .. } => !self.is_unhurried,
+            Notice::Rows { .. } => true,
+            Notice::Want { .. } | Notice::Hello | Notice::End { .. } => false,
+        }
     }
 
     /// The oldest envelope from `sender`, or from anyone.
@@ -290,6 +302,17 @@ mod tests {
         fill_pool_from_a_and_queue_b(&mut inbox);
         assert!(matches!(inbox.take(Some(B)), Taken::NotYet));
         assert_eq!(inbox.answers, [(B, Answer::Grant)]);
+    }
+
+    #[test]
+    fn an_unhurried_reader_sleeps_only_beside_rows_that_no_sender_waits_on() {
+        let mut inbox = inbox();
+        let rows = |granted, total| Notice::Rows { rows: 1, bytes: 9, granted, total };
+        assert!(inbox.is_worth_waking_for(rows(false, Some(1))));
+        inbox.is_unhurried = true;
+        assert!(!inbox.is_worth_waking_for(rows(false, Some(1))));
+        assert!(inbox.is_worth_waking_for(rows(true, Some(1))));
+        assert!(inbox.is_worth_waking_for(rows(false, None)));
     }
 
     #[test]

@@ -35,6 +35,8 @@ const BULK_FRAME_BYTES: usize = 1 << 10;
 /// A peer that stops for this long in the middle of a long frame is hung up on, if others are waiting for its room.
 const STALL: Duration = Duration::from_secs(2);
 const ROOM_POLL: Duration = Duration::from_millis(10);
+/// A payload up to this long is copied in behind its header.
+const COPIED_BYTES: usize = 8 << 10;
 pub const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -60,20 +62,22 @@ pub struct StreamId {
     pub to: Site,
 }
 
-/// The prefix and the header, and then the payload, which goes to the kernel without being copied first.
+/// The prefix and the header, and then the payload. A long one goes to the kernel without being copied first.
 pub type Frame = Chain<Bytes, Bytes>;
 
 pub fn frame(header: &Header, payload: Bytes) -> Frame {
-    let mut head = Vec::with_capacity(PREFIX_BYTES + 64);
+    let (copied, rest) = if payload.len() <= COPIED_BYTES { (&payload[..], Bytes::new()) } else { (&[][..], payload) };
+    let mut head = Vec::with_capacity(PREFIX_BYTES + 64 + copied.len());
     head.resize(PREFIX_BYTES, 0);
     codec::append(header, &mut head).expect("a header always encodes");
-    let (prefix, header) = head.split_at_mut(PREFIX_BYTES);
+    head.extend_from_slice(copied);
+    let (prefix, body) = head.split_at_mut(PREFIX_BYTES);
     let mut checksum = crc32fast::Hasher::new();
-    checksum.update(header);
-    checksum.update(&payload);
-    prefix[..4].copy_from_slice(&((header.len() + payload.len()) as u32).to_le_bytes());
+    checksum.update(body);
+    checksum.update(&rest);
+    prefix[..4].copy_from_slice(&((body.len() + rest.len()) as u32).to_le_bytes());
     prefix[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
-    Buf::chain(Bytes::from(head), payload)
+    Buf::chain(Bytes::from(head), rest)
 }
 
 /// What is left of a frame, for a vectored write.
@@ -226,7 +230,12 @@ impl Link {
             return cipher.write(self.socket.as_ref(), frame);
         }
         while frame.has_remaining() {
-            frame.advance(self.socket.try_write_vectored(&slices(frame))?);
+            // A vectored write goes through the file layer, which costs more than a plain `send`.
+            let written = match frame.chunk() {
+                rest if rest.len() == frame.remaining() => self.socket.try_write(rest)?,
+                _ => self.socket.try_write_vectored(&slices(frame))?,
+            };
+            frame.advance(written);
         }
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Mailbox {
             // One batch is work for one reader, but the last end concerns them all.
             if inbox.is_complete() {
                 changed.notify_waiters();
-            } else if matches!(notice, Notice::Rows { .. }) || inbox.is_read_by_sender() {
+            } else if inbox.is_worth_waking_for(notice) {
                 changed.notify_one();
             }
             received

@@ -81,7 +81,13 @@ impl Streams {
     }
 
     pub fn receiver(&self, channel: Channel, senders: &[Site]) -> MotionReceiver {
-        MotionReceiver { ends: self.0.clone(), channel, senders: senders.to_vec(), is_open: Mutex::new(false) }
+        MotionReceiver {
+            ends: self.0.clone(),
+            channel,
+            senders: senders.to_vec(),
+            is_unhurried: false,
+            is_open: Mutex::new(false),
+        }
     }
 }
 
@@ -252,11 +258,20 @@ pub struct MotionReceiver {
     ends: Arc<Ends>,
     channel: Channel,
     senders: Vec<Site>,
+    is_unhurried: bool,
     /// Set by the first read. No credit is granted before then, so a later stage's motion buffers very little.
     is_open: Mutex<bool>,
 }
 
 impl MotionReceiver {
+    /// For a reader that needs all the rows before it can do anything useful. It is not woken for a sender's last few,
+    /// so a small motion wakes it once and not once for each sender.
+    #[must_use]
+    pub fn unhurried(mut self) -> Self {
+        self.is_unhurried = true;
+        self
+    }
+
     /// A batch from any sender, or `None` once every sender's count has been met. A lost sender is an error.
     pub async fn next(&self) -> Result<Option<Batch>> {
         self.next_narrow().await?.as_ref().map(NarrowBatch::widen).transpose()
@@ -301,7 +316,10 @@ impl MotionReceiver {
         let mut is_open = self.is_open.lock();
         if !*is_open {
             mailbox.state.lock().buffers.insert(self.channel, (*budget, memory.reservation()));
-            mailbox.with_inbox(self.channel, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
+            mailbox.with_inbox(self.channel, |inbox, _| {
+                inbox.is_unhurried = self.is_unhurried;
+                inbox.open(&self.senders, *budget, *allowance)
+            })?;
             *is_open = true;
         }
         Ok(())

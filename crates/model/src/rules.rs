@@ -192,6 +192,8 @@ pub enum Rule {
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,
+    /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
+    DeferredMotionWakeups,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

@@ -361,6 +361,10 @@ SELECT count(DISTINCT k) FROM fact;
 SELECT count(DISTINCT day) FROM fact;
 -- does not fire: narrow_motion_buffers
 SELECT count(*) FROM fact;
+-- fires: deferred_motion_wakeups
+SELECT sum(k) FROM fact;
+-- does not fire: deferred_motion_wakeups
+SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 -- fires: perfect_hash_grouping
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping

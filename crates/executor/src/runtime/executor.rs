@@ -59,6 +59,7 @@ impl Executor {
             sleep,
             tuning,
             loading: phases::loading(&plan.root),
+            unhurried_motions: phases::unhurried_motions(&plan.root),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
             memory,

@@ -15,6 +15,8 @@
 //! - A pipeline reads one motion at a time, from whichever sender has rows. So if a sender waits for credit, its
 //!   receiver has rows to read, and is itself waiting only to send, nearer the root. The root's sink never waits
 //!   on another site. If instead every receiver waits for rows, the leaves have credit, and they wait for nothing.
+//! - A reader may be left asleep beside a sender's last few rows until the other senders have ended. That sender waits
+//!   for nothing, and those rows take no other sender's credit.
 //! - An ordered gather does wait for one particular sender. But ordered rows come from a sort that an earlier phase
 //!   filled, so that sender depends on none of the others. A load prefers one sender too, but only for a while.
 //! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
@@ -90,4 +92,21 @@ pub fn loading(root: &Node) -> HashSet<NodeId> {
         pending.extend(node.streamed_inputs());
     }
     nodes
+}
+
+/// The motions whose first rows are of no use before their last: those that fill a sink with no `LIMIT` on the way.
+pub fn unhurried_motions(root: &Node) -> HashSet<NodeId> {
+    let mut motions = HashSet::new();
+    let mut pending = vec![(root, true)];
+    while let Some((node, is_hurried)) = pending.pop() {
+        if matches!(node.operator, Operator::Motion(_)) && !is_hurried {
+            motions.insert(node.id);
+        }
+        let may_end_early = matches!(node.operator, Operator::Limit { .. } | Operator::Recursive { .. });
+        for input in &node.inputs {
+            let is_streamed = node.streamed_inputs().iter().any(|streamed| streamed.id == input.id);
+            pending.push((input, may_end_early || is_hurried && is_streamed));
+        }
+    }
+    motions
 }

@@ -25,6 +25,8 @@ pub struct SiteContext {
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
     pub loading: HashSet<NodeId>,
+    /// The motions whose readers gain nothing by seeing some rows early.
+    pub unhurried_motions: HashSet<NodeId>,
     pub streams: Streams,
     pub tasks: Spawner,
     pub memory: Account,

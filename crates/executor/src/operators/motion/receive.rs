@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use interconnect::Leg;
-use model::{Result, Site};
+use model::{Result, Rule, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::in_step::InStep;
@@ -68,7 +68,10 @@ pub fn listen(
             Ok(())
         })]);
     }
-    let receiver = Arc::new(receiver);
+    let is_unhurried = senders.len() > 1
+        && local.unhurried_motions.contains(&node.id)
+        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
+    let receiver = Arc::new(if is_unhurried { receiver.unhurried() } else { receiver });
     let worker = |_| {
         let receiver = receiver.clone();
         stream::generate(|output| async move {
