@@ -9,7 +9,7 @@ mod clustered;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;
-mod phases;
+pub mod phases;
 mod pipeline;
 pub mod progress;
 mod recursive;
