@@ -193,6 +193,9 @@ Release 0.1 blamed 27 statements that PostgreSQL answers, apart from those with 
 - **Writing to a catalog, a view that reads itself, and a late RESET of the transaction's mode** are 0A000. PostgreSQL 15 allows each, so our errors had blamed the statement for our own limit.
 - **Not mended.** A cursor computes rows ahead, so its first FETCH may report the error of a later row. Failing one row at a time would not help, since segments deliver rows in no fixed order.
 
+**A refusal that was taken back.** Each suite has one pattern of 3,000 quantifiers, which PostgreSQL finds "too complex" and we answer. To match, we refused any with over 1,000.
+That also refused valid patterns, and the test of the memory cap met one. The limit is PostgreSQL's and not SQL's, so the refusal is gone, and the runner counts those two statements apart, as it does a timeout.
+
 ## The tests of other databases
 
 We also ran the SQL of Materialize (with CockroachDB's logic tests), DuckDB, RisingWave, DataFusion, SQLite and Calcite through the same runner: about 94,000 statements, of which about

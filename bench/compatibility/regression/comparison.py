@@ -35,6 +35,7 @@ QUOTIENT = "not comparable: a numeric quotient or root, equal to 16 digits or 16
 FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for real)"
 WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something whose creation failed"
 TOO_SLOW = "not comparable: PostgreSQL timed out"
+TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
@@ -223,6 +224,8 @@ class Pair:
             return Outcome(TOO_SLOW)
         if ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40"):
             return Outcome(BROKEN, detail)
+        if not ours.error and theirs.message.endswith("regular expression is too complex"):
+            return Outcome(TOO_COMPLEX, detail)
         if ours.error and ours.error == theirs.error:
             return Outcome(SAME_ERROR, detail)
         if ours.error and theirs.error in ("42P01", "3F000", "26000", "34000") and words(theirs.message) & self.refused_names:

@@ -9,9 +9,6 @@ use model::{Result, SqlError, SqlState};
 
 use super::like::escape_character;
 
-/// PostgreSQL's automaton grows with the square of this number, and soon after it is "too complex".
-const MAX_QUANTIFIERS_IN_BRANCH: usize = 1000;
-
 #[derive(Clone, Copy)]
 pub struct Dialect {
     pub ignores_case: bool,
@@ -50,7 +47,6 @@ impl Dialect {
     pub fn translate(self, mut rest: &str) -> Result<String> {
         let mut source = String::new();
         let mut after_quantifier = false;
-        let mut quantifiers_in_branch = 0;
         while let Some(c) = pop(&mut rest) {
             let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
             match c {
@@ -73,12 +69,6 @@ impl Dialect {
                 _ => source.push(c),
             }
             after_quantifier = matches!(c, '*' | '+' | '?') || c == '}' && rest.starts_with('?');
-            quantifiers_in_branch = if c == '|' { 0 } else { quantifiers_in_branch + usize::from(after_quantifier) };
-            if quantifiers_in_branch > MAX_QUANTIFIERS_IN_BRANCH {
-                let what =
-                    format!("a regular expression with more than {MAX_QUANTIFIERS_IN_BRANCH} quantifiers in a row");
-                return Err(SqlError::unsupported(what));
-            }
         }
         Ok(source)
     }

@@ -24,8 +24,6 @@ CREATE OR REPLACE VIEW sorted AS SELECT id, route FROM parcel;
 CREATE OR REPLACE VIEW sorted AS SELECT id, route COLLATE "C", label FROM parcel;
 SELECT id FROM sorted WHERE route COLLATE "POSIX" > 'o';
 
--- expect: 0A000
-SELECT 'ab' ~ repeat('a?b*', 2000);
 SELECT 'ab' ~ repeat('a?b*', 20);
 
 -- A view keeps the named windows that it uses.
