@@ -358,7 +358,7 @@ SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- fires: narrow_motion_buffers
-SELECT count(DISTINCT day) FROM fact;
+SELECT count(DISTINCT k) FROM fact;
 -- does not fire: narrow_motion_buffers
 SELECT count(*) FROM fact;
 -- fires: deferred_motion_wakeups
