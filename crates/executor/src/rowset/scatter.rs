@@ -13,7 +13,7 @@ use model::dictionary::TextDictionary;
 use model::vocabulary::{Vocabulary, is_worth_keeping};
 use model::{Batch, Result, copying};
 
-/// Narrow rows may take next to nothing, so runs are joined only while their widened integers would take this much.
+/// Runs are joined only while they would take this much once widened, even if the whole buffer is for one target.
 const MOST_JOINED_BYTES: usize = 2 * BATCH_BYTES;
 
 pub struct Scatter {
@@ -113,7 +113,6 @@ impl Scatter {
     ) -> impl Iterator<Item = Result<(usize, NarrowBatch)>> + use<T> {
         let batches = std::mem::take(&mut self.batches);
         let width = batches.first().map_or(0, |sorted| sorted.batch.fixed_width());
-        let most_rows = most_rows.min(MOST_JOINED_BYTES / width.max(1));
         let mut targets = targets.peekable();
         self.bytes = 0;
         let mut next_batch = 0;
@@ -122,9 +121,11 @@ impl Scatter {
                 let target = *targets.peek()?;
                 let mut runs = Vec::new();
                 let mut rows = 0;
+                let mut bytes = 0;
                 for sorted in &batches[next_batch..] {
                     let run = sorted.run(target);
-                    if rows > 0 && rows + run.len() > most_rows {
+                    bytes += run.len() * width + sorted.batch.string_bytes(run.clone());
+                    if rows > 0 && (rows + run.len() > most_rows || bytes > MOST_JOINED_BYTES) {
                         break;
                     }
                     (rows, next_batch) = (rows + run.len(), next_batch + 1);
@@ -145,5 +146,29 @@ impl Sorted {
     fn run(&self, target: usize) -> Range<usize> {
         let start = if target == 0 { 0 } else { self.ends[target - 1] };
         start as usize..self.ends[target] as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, StringArray};
+
+    use super::*;
+
+    #[test]
+    fn rows_for_one_target_come_out_in_order_and_in_pieces_of_bounded_size() {
+        let constants = |number| vec![Arc::new(Int64Array::from_value(number, 100)) as ArrayRef; 100];
+        let long_strings =
+            |number: i64| vec![Arc::new(StringArray::from(vec![number.to_string().repeat(400); 100])) as ArrayRef];
+        for columns in [constants, long_strings] as [fn(i64) -> Vec<ArrayRef>; 2] {
+            let batches: Vec<_> = (10..60).map(|number| Batch::new(columns(number), 100)).collect();
+            let mut scatter = Scatter::new(3);
+            batches.iter().for_each(|batch| scatter.push(batch, &[1; 100]).unwrap());
+            let pieces: Vec<_> = scatter.drain(usize::MAX).map(|piece| piece.unwrap().1).collect();
+            assert!(pieces.iter().all(|piece| piece.flat_bytes() <= MOST_JOINED_BYTES));
+            assert_eq!(Batch::concat(&pieces).unwrap().columns(), Batch::concat(&batches).unwrap().columns());
+        }
     }
 }

@@ -325,6 +325,16 @@ impl NarrowBatch {
         self.columns.iter().map(NarrowColumn::fixed_width).sum()
     }
 
+    /// The bytes of the characters in some rows, not counting dictionaries.
+    pub fn string_bytes(&self, run: Range<usize>) -> usize {
+        let offsets = self.columns.iter().filter_map(|column| {
+            let Form::Array(array) = &column.0 else { return None };
+            let text = array.as_string_opt::<i32>().map(StringArray::value_offsets);
+            text.or_else(|| array.as_binary_opt::<i32>().map(BinaryArray::value_offsets))
+        });
+        offsets.map(|offsets| (offsets[run.end] - offsets[run.start]) as usize).sum()
+    }
+
     /// About the bytes that these rows would take as a flat batch. A key counts as its dictionary's mean string.
     pub fn flat_bytes(&self) -> usize {
         let bytes = |column: &NarrowColumn| match &column.0 {
