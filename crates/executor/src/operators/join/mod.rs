@@ -18,6 +18,7 @@ mod index;
 mod key_set;
 mod keys;
 mod lines;
+mod one_sided;
 mod pairs;
 mod probe;
 mod spec;

@@ -125,6 +125,12 @@ impl<'a> Prober<'a> {
             }
             return Ok(());
         }
+        if let Some(condition) = &self.spec.probe_condition
+            && spans.iter().any(|(_, span)| span.len() > 1)
+        {
+            let may_match = condition.may_match(&Batch::new(self.payload(batch).to_vec(), batch.rows()));
+            spans.retain(|(row, _)| may_match.value(*row as usize));
+        }
         if let (Some(band), Some(bounds)) = (&self.spec.band, &self.table.bounds) {
             self.spec.rules.record(Rule::BandJoin);
             band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);

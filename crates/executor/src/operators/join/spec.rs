@@ -7,6 +7,7 @@ use model::{Batch, Layout, Result, Rule, Rules};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
+use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, BatchSizeCheck};
 
@@ -20,6 +21,9 @@ pub struct JoinSpec {
     pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
     /// The part of the residual that can be looked up.
     pub band: Option<Band>,
+    /// The parts of the residual that read only the probe side, and only the build side.
+    pub probe_condition: Option<OneSidedCondition>,
+    pub build_condition: Option<OneSidedCondition>,
     pub outputs: Vec<JoinOutput>,
     /// The columns with which an arranged batch of build rows begins.
     pub build_payload: Vec<ColumnId>,
@@ -70,6 +74,8 @@ impl JoinSpec {
         Ok(Self {
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
+            probe_condition: OneSidedCondition::of(join.residual.as_ref(), &ids(&probe), context)?,
+            build_condition: OneSidedCondition::of(join.residual.as_ref(), &ids(&build), context)?,
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),

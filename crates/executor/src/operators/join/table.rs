@@ -160,6 +160,9 @@ impl BuildRows {
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let mut payload = whole.into_columns();
         payload.truncate(spec.build.payload_columns());
+        if let (Some(condition), Members::Many { starts, rows: members }) = (&spec.build_condition, &mut members) {
+            condition.thin_groups(&Batch::new(payload.clone(), rows), starts, members);
+        }
         let bytes = held.size();
         let bounds = match (&spec.band, &mut members) {
             // The bounds, and as much again while they are made.
