@@ -17,6 +17,7 @@ use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine};
+pub use outer_joins::full_to_left;
 pub use prune::prune;
 pub use pushdown::Pushdown;
 

@@ -27,26 +27,16 @@ pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>, rules: &Rules) {
         }
         Logical::Sort { input, .. } | Logical::Series { input, .. } => strengthen(input, above, rules),
         Logical::Join { kind, left, right, condition } => {
-            let rejects = |side: &Logical| {
-                let columns = ids(&side.outputs());
-                above.iter().any(|predicate| rejects_nulls(predicate, &columns))
-            };
             if *kind == JoinKind::Single
                 && is_unique(right, &equated_columns(condition, &ids(&right.outputs())))
                 && rules.try_fire(Rule::SingleRowCheckElimination)
             {
                 *kind = JoinKind::Left;
             }
-            let simplifies = || rules.try_fire(Rule::OuterJoinSimplification);
-            if *kind == JoinKind::Full && rejects(right) && simplifies() {
-                std::mem::swap(left, right);
-            }
-            if *kind == JoinKind::Full && rejects(left) && simplifies() {
-                *kind = JoinKind::Left;
-            }
+            full_to_left(kind, left, right, &above, rules);
             if *kind == JoinKind::Left
-                && (rejects(right) || *condition == Expr::TRUE && has_one_row(right))
-                && simplifies()
+                && (rejects_padding(&above, right) || *condition == Expr::TRUE && has_one_row(right))
+                && rules.try_fire(Rule::OuterJoinSimplification)
             {
                 *kind = JoinKind::Inner;
             }
@@ -62,6 +52,23 @@ pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>, rules: &Rules) {
         }
         _ => node.inputs_mut().into_iter().for_each(|input| strengthen(input, Vec::new(), rules)),
     }
+}
+
+/// Makes a full join a left join, perhaps with its sides swapped, if `above` reject the rows that lack one side.
+pub fn full_to_left(kind: &mut JoinKind, left: &mut Logical, right: &mut Logical, above: &[Expr], rules: &Rules) {
+    let simplifies = || rules.try_fire(Rule::OuterJoinSimplification);
+    if *kind == JoinKind::Full && rejects_padding(above, right) && simplifies() {
+        std::mem::swap(left, right);
+    }
+    if *kind == JoinKind::Full && rejects_padding(above, left) && simplifies() {
+        *kind = JoinKind::Left;
+    }
+}
+
+/// Whether a predicate rejects each row in which all the columns of `side` are NULL.
+fn rejects_padding(predicates: &[Expr], side: &Logical) -> bool {
+    let columns = ids(&side.outputs());
+    predicates.iter().any(|predicate| rejects_nulls(predicate, &columns))
 }
 
 /// The columns of one side that a join's condition equates with something from the other.
