@@ -249,7 +249,28 @@ Six errors of Ledgerline's alone were tolerated, 521 statements depended on the 
 `17c3337`, which has those three fixes, ran 70 to 174 rounds on each VM, by its speed, with 9000000 as the first seed. 1,285,196 statements agreed, of which 1,061,176 were answered queries.
 None gave other rows, and no process panicked or passed its cap. Five errors of Ledgerline's alone were tolerated, and 524 statements depended on the order of evaluation or analysis.
 
-**Seed 9033087 timed out, and is not mended.** With 29 rules disabled, `predicate_pushdown` among them, it has an outer join in which about 29,000 rows of one side have the same key,
+**Seed 9033087 timed out.** With 29 rules disabled, `predicate_pushdown` among them, it has an outer join in which about 29,000 rows of one side have the same key,
 and it seems that about as many of the other do. A condition that uses only the kept side, `r8.c = 'b289' OR r8.f < r8.f`, is tested for each of those pairs and rejects nearly all of them.
 So the join is busy but makes no rows, and the fuzzer called it "not progressing". A replay showed one segment computing in that join, and not waiting. Under default settings the statement takes 0.1 s.
 The probes cannot help, since no input of that join is empty. The fix would be for a hash join to test such a condition once for each row of its side, before it looks for matches.
+
+It was mended afterwards, in `join/one_sided.rs`. Build rows that fail such a condition leave their groups when the table is made, and probe rows that fail it are never paired.
+The whole residual is still tested for the pairs that remain, so if the early test fails for a batch, that batch is just left as it was. That keeps errors from rows without a partner away,
+but such a batch is as slow as before. It has no switch: the fuzzer would turn it off, and time out on the same statements. The seed's statement now takes 0.6 s.
+See `one_sided_join_conditions.sql`, in which three statements time out on `2ae11d2`.
+
+### The ninth run failed, by two timeouts
+
+`ec4ac81` ran 128 rounds on each VM (80 on the slowest), with 10000000 as the first seed. 1,253,353 statements agreed, of which 1,034,979 were answered queries.
+None gave other rows, and no process that was inspected had panicked or passed its cap. Six errors of Ledgerline's alone were tolerated.
+
+**VM 30 was lost with its log**, so what it had found is not known. Either it was taken back or it ran out of memory. Its 128 seeds were run again with the same programs,
+16 on each of eight VMs, and the totals count that second run. It had no finding, but one of its statements took 82 s and spilled 2.8 GB.
+
+- **Seed 10016031: a full join in a correlated subquery.** Its value of the domain is a COALESCE of both sides' values. A filter later made it a left join and the joins were reordered,
+  but the COALESCE could not be a key, so every outer row met every value. Decorrelation now makes it a left join first, if the filter is directly above it. See `full_joins_in_subqueries.sql`.
+  That fix came after the run. A filter further up, or a disabled `outer_join_simplification`, is not helped by it.
+- **Seed 10014033 is not mended.** `predicate_pushdown` and `speculative_subqueries` were disabled, so a condition with subqueries that reads one table was tested above two joins on skewed keys.
+  Operators had made about 200 million rows when it was stopped. Under default settings the statement takes under 0.1 s.
+
+So three runs of a million have given no wrong rows, but none has passed. Statements that are slow only because rules are disabled turn up about once in a million.
