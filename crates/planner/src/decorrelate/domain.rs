@@ -25,7 +25,6 @@ use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
-use crate::rewrite::full_to_left;
 use crate::scalar::equal_means_same;
 
 struct Domain<'a> {
@@ -180,12 +179,6 @@ impl Decorrelator<'_> {
                 if plan == Logical::unit() { values } else { values.join(JoinKind::Inner, plan, Expr::TRUE) },
                 carried,
             ));
-        }
-        // A full join's value of the domain comes from either side, so it cannot be a key when the join is reordered.
-        if let Logical::Filter { input, predicate } = &mut plan
-            && let Logical::Join { kind, left, right, .. } = &mut **input
-        {
-            full_to_left(kind, left, right, std::slice::from_ref(predicate), self.rules);
         }
         let carried = match &mut plan {
             Logical::Sort { input, .. } => return self.push(input.take(), domain),

@@ -52,6 +52,14 @@ pub fn decorrelate(
     context: &Context,
     options: Options,
 ) -> Result<Logical> {
+    // A full join's value of a domain comes from either side, so it cannot be a key when the join is reordered.
+    root.visit_mut(&mut |node| {
+        if let Logical::Filter { input, predicate } = node
+            && let Logical::Join { kind, left, right, .. } = &mut **input
+        {
+            crate::rewrite::full_to_left(kind, left, right, std::slice::from_ref(predicate), &context.rules);
+        }
+    });
     let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
     let mut decorrelator =
         Decorrelator { columns, rules: &context.rules, speculates, null_as: HashMap::new(), copied_columns: 0 };
