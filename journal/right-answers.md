@@ -269,7 +269,7 @@ None gave other rows, and no process that was inspected had panicked or passed i
 
 - **Seed 10016031: a full join in a correlated subquery.** Its value of the domain is a COALESCE of both sides' values. A filter later made it a left join and the joins were reordered,
   but the COALESCE could not be a key, so every outer row met every value. Decorrelation now makes it a left join first, if the filter is directly above it. See `full_joins_in_subqueries.sql`.
-  My first version looked only while the domain was pushed down, when the filter had already been lifted away, and did nothing. The fix came after the run. A filter further up, or a disabled `outer_join_simplification`, is not helped by it.
+  My first version looked only while the domain was pushed down, when the filter had already been lifted away, and did nothing. The fix came after the run, and was checked on that script, not on the seed's own statement. A filter further up, or a disabled `outer_join_simplification`, is not helped by it.
 - **Seed 10014033 is not mended.** `predicate_pushdown` and `speculative_subqueries` were disabled, so a condition with subqueries that reads one table was tested above two joins on skewed keys.
   Operators had made about 200 million rows when it was stopped. Under default settings the statement takes under 0.1 s.
 
