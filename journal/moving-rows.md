@@ -36,7 +36,7 @@ in the operators that did not change (scans, joins, aggregates, sorts, windows a
 | Narrow, 2 MiB | 62.1 | 3.13 | 86,000 | 1,134 |
 | Narrow, 4 MiB | 56.9 | 3.14 | 79,000 | 1,200 |
 
-RESULTS
+Without the profiler, the finished change took 54.9 s against 67.8.
 
 At 192 segments on the same 8 cores, with 20 million events, messages are too small for narrowing to matter: a deck took 123 s against 117 before,
 and in another pair 147 against 143. Deferred wake-ups were then measured alone, by their switch, on the light queries with 4 clients. In three
@@ -57,6 +57,7 @@ Each was run once unless it says otherwise, so only a gain of more than about 5%
 | Slices of 10 ms, or 5 ms with the larger buffers | 66.1 against 65.9; a multiple of 3.33 against 3.23. |
 | One worker thread; one socket thread; `SCHED_BATCH` | 64.3; 71.7; 67.1, against 65.9. |
 | Buckets keep half of a query's share, not a quarter | A fifth less was spilled, and the multiple was 3.26 against 3.23. |
+| Buckets gather 400 kB or 4 MiB, not 1 MiB | Multiples of 3.35, and of 3.22 and 3.10, against 3.23 to 3.25. |
 | Two long queries of a class at once, not four | 63.0 against 65.9, and 63.5 against 61.6. |
 
 The last also lowered the peak from 190 MiB to 155, and the short queries' p95 from 0.81 s to 0.63 and from 1.12 to 0.71. It was not kept

@@ -142,12 +142,13 @@ impl Distances {
     pub fn append<U>(&self, run: Range<usize>, out: &mut Vec<U>, convert: impl Fn(u64) -> U) {
         let width = self.span.width;
         let bytes = &self.bytes[run.start * width..run.end * width];
-        if width == 0 {
-            return out.extend(run.map(|_| convert(0)));
+        match width {
+            0 => out.extend(run.map(|_| convert(0))),
+            1 => out.extend(bytes.iter().map(|&byte| convert(byte.into()))),
+            2 => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u16::from_le_bytes(bytes).into()))),
+            4 => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u32::from_le_bytes(bytes).into()))),
+            _ => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u64::from_le_bytes(bytes)))),
         }
-        with_unsigned!(width, W => {
-            out.extend(bytes.as_chunks().0.iter().map(|distance| convert(W::from_le_bytes(*distance) as u64)))
-        })
     }
 }
 
