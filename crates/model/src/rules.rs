@@ -56,6 +56,8 @@ pub enum Rule {
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
+    /// Computes several sums of one integer plus a constant from that integer's sum and count.
+    SumOffsetFactoring,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
@@ -78,6 +80,8 @@ pub enum Rule {
     CtePredicatePushdown,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
+    /// Turns INTERSECT or EXCEPT of stored columns into a semi join or an anti join.
+    SetOperationToJoin,
     /// Turns a left join that keeps only unmatched rows into an anti join.
     LeftJoinToAntiJoin,
     /// Replaces what can have no rows by an empty relation.
@@ -134,6 +138,10 @@ pub enum Rule {
     ParallelSeries,
     /// Aggregates each segment's rows before they move.
     PartialAggregation,
+    /// Redistributes a grouping by those of its keys that a later grouping, window or join also needs.
+    GroupingSubsetMotion,
+    /// Moves the rows of many small groups once, and computes all their DISTINCT counts and sums in one operator.
+    SingleStageDistinct,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.
@@ -180,8 +188,12 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Finds the values for DISTINCT counts and sums by hashing, in each partition that fits in memory.
+    HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
     PerfectHashGrouping,
+    /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
+    UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
     PartialAggregationBypass,
     /// Sorts rows by the bits of their keys instead of by comparing them.

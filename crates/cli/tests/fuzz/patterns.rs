@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(24) {
+        let body = match dice.below(29) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -147,6 +147,28 @@ impl Scope<'_> {
             22 => {
                 let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
                 format!("{LOOKUP_STARTS} {id}, ({lookup}) FROM {from} WHERE {id} < 40 {LOOKUP_ENDS}")
+            }
+            23 => {
+                let value = key();
+                let sums =
+                    (0..3).map(|_| format!("sum({value}::bigint {} {})", dice.pick(&["+", "-"]), dice.below(99)));
+                format!("{}, ({})::bigint FROM {from}{filter} GROUP BY 1", key(), sums.collect::<Vec<_>>().join(" + "))
+            }
+            24 => {
+                let operation = dice.pick(&["INTERSECT", "EXCEPT"]);
+                let other_key = || dice.pick(&other.columns[..3]).sql;
+                let right = format!("SELECT {}, {} FROM {}", other_key(), other_key(), other.sql);
+                format!("{}, {} FROM {from}{filter} {operation} {right}", key(), key())
+            }
+            25 | 26 => {
+                let count = format!("count(DISTINCT {})", dice.pick(&outer.columns[..3]).sql);
+                let only_some = dice.clause(30, || format!("FILTER (WHERE {})", scope.condition()));
+                let sum = format!("sum(DISTINCT {}) {only_some}", key());
+                format!("{}, ({count} + count(*) + coalesce({sum}, 0))::bigint FROM {from}{filter} GROUP BY 1", key())
+            }
+            27 => {
+                let pairs = format!("SELECT {} AS a, {} AS b, count(*) AS n FROM {from} GROUP BY 1, 2", key(), key());
+                format!("a, max(n + b % 3) FROM ({pairs}) pairs GROUP BY 1")
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -96,6 +96,10 @@ SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 
 FROM fact GROUP BY ROLLUP (1);
 -- does not fire: sum_without_zeros
 SELECT sum(coalesce(amount, 1)), sum(DISTINCT coalesce(amount, 0)) FROM fact;
+-- fires: sum_offset_factoring
+SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
+-- does not fire: sum_offset_factoring
+SELECT sum(d + 1), sum(d + 2), sum(3 - d), sum(DISTINCT d + 4), sum(d + 5) FILTER (WHERE id > 9) FROM fact;
 -- fires: distinct_aggregate_expansion
 SELECT grp, count(DISTINCT low), sum(DISTINCT id % 3), count(*) FROM dim GROUP BY grp;
 -- does not fire: distinct_aggregate_expansion
@@ -136,6 +140,14 @@ SELECT a, name FROM tiny LEFT JOIN (SELECT * FROM dim WHERE id < 3) d ON a = id;
 WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1 AND y.grp = 2;
 -- does not fire: cte_predicate_pushdown
 WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1;
+-- fires: set_operation_to_join
+SELECT a, b FROM tiny EXCEPT SELECT sparse, d % 8 FROM fact;
+-- fires: set_operation_to_join
+SELECT sparse FROM fact INTERSECT SELECT a FROM tiny;
+-- does not fire: set_operation_to_join
+SELECT grp FROM dim INTERSECT ALL SELECT d FROM fact WHERE id < 300;
+-- does not fire: set_operation_to_join
+SELECT d % 7 FROM fact EXCEPT SELECT a FROM tiny;
 -- fires: semi_join_conversion
 SELECT * FROM tiny WHERE NOT EXISTS (SELECT 1 FROM dim WHERE id = a);
 -- does not fire: semi_join_conversion
@@ -257,6 +269,15 @@ SELECT count(*) FROM generate_series(1, 20000) n;
 SELECT tag, count(*) FROM fact GROUP BY tag;
 -- does not fire: partial_aggregation
 SELECT grp, string_agg(name, ',' ORDER BY name) FROM dim GROUP BY grp;
+-- fires: grouping_subset_motion
+SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY day ORDER BY k) AS n FROM (SELECT DISTINCT day, k FROM fact) pairs) ranked;
+-- Most rows have one value of the subset.
+-- does not fire: grouping_subset_motion
+SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY hot ORDER BY k) AS n FROM (SELECT DISTINCT hot, k FROM fact) pairs) ranked;
+-- fires: single_stage_distinct
+SELECT max(ids), sum(total) FROM (SELECT k, count(DISTINCT id) AS ids, sum(DISTINCT amount) AS total FROM fact GROUP BY k) groups;
+-- does not fire: single_stage_distinct
+SELECT tag, count(DISTINCT k) FROM fact GROUP BY tag;
 SET ledgerline.grid_width = 2;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;
@@ -352,6 +373,10 @@ SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FROM dim;
 SELECT d, mode() WITHIN GROUP (ORDER BY day) FROM fact GROUP BY d;
 -- does not fire: partitioned_sort_aggregation
 SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
+-- fires: hash_distinct_aggregation
+SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DISTINCT tag) AS tags FROM fact GROUP BY k) groups;
+-- does not fire: hash_distinct_aggregation
+SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
 SET ledgerline.grid_width = 2;
 -- fires: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
@@ -363,6 +388,10 @@ SELECT d, count(*) FROM fact GROUP BY d;
 SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
 -- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
+-- fires: uncoded_group_keys
+SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
+-- does not fire: uncoded_group_keys
+SELECT count(*), min(tag) FROM (SELECT DISTINCT k, tag FROM fact) pairs;
 -- fires: partial_aggregation_bypass
 SELECT count(*), sum(n) FROM (SELECT id % 1000000 + g AS k, count(*) AS n FROM long GROUP BY ROLLUP (1)) groups;
 -- does not fire: partial_aggregation_bypass

@@ -17,8 +17,8 @@ use crate::vector::loops::{map, values, zip};
 macro_rules! with_integer_operators {
     ($($ty:ident),*; $($others:expr,)*) => {&[
         $(
-            function("+", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_add(r.int(1)))).kernel(add),
-            function("-", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_sub(r.int(1)))).kernel(subtract),
+            function("+", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_add(r.int(1)))).kernel(add).means(Meaning::IntegerSum),
+            function("-", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_sub(r.int(1)))).kernel(subtract).means(Meaning::IntegerDifference),
             function("*", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_mul(r.int(1)))).kernel(multiply),
             function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor).means(Meaning::IntegerQuotient),
             function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor).means(Meaning::Remainder),

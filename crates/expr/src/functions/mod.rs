@@ -84,6 +84,10 @@ pub enum Meaning {
     OtherTruncation,
     /// Takes a unit and a time of day or an interval, and gives that field of it.
     DurationField,
+    /// Adds two integers.
+    IntegerSum,
+    /// Subtracts its second integer from its first.
+    IntegerDifference,
     /// Divides one integer by another, and drops the fraction.
     IntegerQuotient,
     /// Gives what is left of its first argument after dividing it by its second.

@@ -12,14 +12,17 @@ use plan::physical::{Gang, HotKeys, Operator};
 
 use super::{Joined, PendingAggregate, Planner};
 use crate::cost::{self, Volume};
-use crate::estimate::{ColumnProfile, Profile, drawn};
+use crate::estimate::{ColumnProfile, Profile, combinations, drawn};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
-use crate::rewrite::{Combination, combine};
+use crate::rewrite::{Combination, combine, expand_postponed, is_postponed};
 use crate::scalar::{columns_of, equal_means_same, ids};
 
 /// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
 const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
+
+/// A single stage with DISTINCT aggregates has to sort a group that is much larger than this.
+const MOST_SINGLE_STAGE_GROUP_ROWS: f64 = 100_000.0;
 
 /// A partial aggregate on one site.
 #[derive(Clone, Copy)]
@@ -53,6 +56,8 @@ impl Planner<'_> {
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
         let early_aggregation =
             early.as_ref().map(|early| PendingAggregate { keys: &keys, aggregates: &early.partial });
+        let postponed = is_postponed(&keys, &aggregates, self.rules()).then(|| input.clone());
+        let earlier_definitions = self.definitions.len();
         let Joined { plain: Choices { profile: input, paths }, aggregated } =
             (self.search_joins)(self, input, &wanted, early_aggregation)?;
 
@@ -61,6 +66,15 @@ impl Planner<'_> {
         let input_width = input.width_of(wanted);
         let grouping =
             Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
+        if let Some(input) = postponed
+            && !(self.suits_single_stage(&paths[0], &grouping) && self.rules().try_fire(Rule::SingleStageDistinct))
+        {
+            self.definitions.truncate(earlier_definitions);
+            self.interesting_keys.add(&keys);
+            let rules = self.rules();
+            let expanded = expand_postponed(input, keys, aggregates, self.columns, rules);
+            return self.plan_towards(expanded, home);
+        }
         let mut candidates = paths.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
         if let Some(Combination { combining, repairs, .. }) = &early {
             let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
@@ -68,6 +82,34 @@ impl Planner<'_> {
             candidates.extend(grouped.into_iter().map(|path| self.extend(path, repairs)));
         }
         Ok(Choices::new(output, candidates))
+    }
+
+    /// Whether DISTINCT aggregates are better computed from the rows themselves than by grouping twice. They are if the
+    /// groups are small, and grouping by each argument too would not make the rows much fewer before they move.
+    fn suits_single_stage(&self, input: &Path, grouping: &Grouping) -> bool {
+        let Grouping { keys, aggregates, .. } = *grouping;
+        if self.environment.options.exaggeration % 2 == 1 {
+            return true;
+        }
+        let local_rows = self.rows_per_site(input);
+        let arguments = aggregates.iter().filter(|(_, call)| !call.is_decomposable()).flat_map(|(_, call)| &call.args);
+        let finer_groups = |argument: &Expr| {
+            let argument = grouping.input.of(argument);
+            let columns = keys.iter().map(|key| &grouping.input.columns[&key.id]).chain([&argument]);
+            drawn(combinations(columns, grouping.input.rows), local_rows)
+        };
+        local_rows > ALWAYS_PARTIAL_ROWS
+            && self.spreads_evenly(keys, grouping.input)
+            && grouping.input.rows <= MOST_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
+            && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
+            && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0
+    }
+
+    /// Whether hashing on these columns together gives every segment about the same number of rows.
+    fn spreads_evenly(&self, keys: &[Column], profile: &Profile) -> bool {
+        let keys = keys.iter().map(|key| profile.of(&(*key).into())).collect_vec();
+        let largest_share = keys.iter().map(ColumnProfile::largest_share).product();
+        self.cluster.is_even(combinations(&keys, profile.rows), largest_share)
     }
 
     fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
@@ -150,7 +192,15 @@ impl Planner<'_> {
         if self.cluster.grid.has_relays() && grouping.output.rows < self.cluster.segments && keys.len() < MAX_KEYS {
             keys.push(self.salt());
         }
-        let mut ways = vec![self.redistribute(path.clone(), keys, HotKeys::None, width)];
+        let mut ways = vec![self.redistribute(path.clone(), keys.clone(), HotKeys::None, width)];
+        for subset in self.interesting_keys.among(grouping.keys) {
+            let subset_keys = self.hash_keys(subset.iter().map(|key| Expr::from(*key)).collect(), grouping.input);
+            let is_even = self.spreads_evenly(&subset, grouping.input) || self.environment.options.exaggeration != 0;
+            if subset_keys != keys && is_even && self.rules().is_enabled(Rule::GroupingSubsetMotion) {
+                let moved = self.redistribute(path.clone(), subset_keys, HotKeys::None, width);
+                ways.push(moved.made_by(Rule::GroupingSubsetMotion));
+            }
+        }
         if !self.environment.options.force_motions {
             ways.push(self.gather(path, home, width));
         }

@@ -9,6 +9,7 @@
 
 mod aggregate;
 mod cte;
+mod interesting_keys;
 mod join_tree;
 mod leaves;
 mod motion;
@@ -44,6 +45,7 @@ pub struct Planner<'a> {
     pub columns: &'a mut Columns,
     pub terms: Terms,
     search_joins: JoinSearch,
+    interesting_keys: interesting_keys::InterestingKeys,
     /// What the scans of each CTE will find.
     spools: HashMap<CteId, cte::Spool>,
     /// The CTEs' definitions, in the order in which they run.
@@ -77,6 +79,7 @@ pub fn place(
         columns,
         terms: Terms::default(),
         search_joins,
+        interesting_keys: interesting_keys::InterestingKeys::of(&root),
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),

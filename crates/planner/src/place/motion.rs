@@ -43,7 +43,12 @@ impl Cluster {
     }
 
     pub fn spreads_evenly(self, key: &ColumnProfile) -> bool {
-        key.distinct >= 32.0 * self.segments && key.largest_share() <= self.hot_fraction()
+        self.is_even(key.distinct, key.largest_share())
+    }
+
+    /// Whether a key spreads evenly that has so many values, of which the commonest has this share of the rows.
+    pub fn is_even(self, distinct: f64, largest_share: f64) -> bool {
+        distinct >= 32.0 * self.segments && largest_share <= self.hot_fraction()
     }
 
     /// The cost of moving all of `rows`, of which the busiest receiver gets the fraction `received`.

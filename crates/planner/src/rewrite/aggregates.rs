@@ -1,7 +1,8 @@
 //! Spells grouping sets and DISTINCT aggregates as plain groupings, which every segment can share in.
 //!
 //! `count(DISTINCT x)` is a count over a grouping by `x`. Where one input is grouped in several ways, it is computed
-//! once, as a CTE, and the groupings are put together by a union.
+//! once, as a CTE, and the groupings are put together by a union. Many small groups are better off without that, and only
+//! estimates can tell, so for a grouping that has keys the choice is [postponed](is_postponed) until placement.
 
 use std::collections::HashMap;
 
@@ -11,8 +12,8 @@ use model::{Rule, Rules, Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
-use super::map_inputs;
-use crate::scalar::rename;
+use super::{contains, ctes, map_inputs, prune};
+use crate::scalar::{ids, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
 
@@ -76,6 +77,41 @@ fn group(
         aggregate.distinct = false;
         aggregate.order_by.clear();
     }
+    // Placement may plan the input twice, so postponed groupings must not nest.
+    let is_one = |node: &Logical| matches!(node, Logical::Aggregate { keys, aggregates, .. } if is_postponed(keys, aggregates, rules));
+    if is_postponed(&keys, &aggregates, rules) && !contains(&input, &is_one) {
+        return input.aggregate(keys, aggregates);
+    }
+    expand(input, keys, aggregates, columns, rules)
+}
+
+/// Whether a grouping has DISTINCT aggregates that could be either expanded or computed in a single stage.
+pub fn is_postponed(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: &Rules) -> bool {
+    let mut others = aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).peekable();
+    !keys.is_empty()
+        && others.peek().is_some()
+        && others.all(|(_, aggregate)| distinct_argument(aggregate).is_some())
+        && rules.is_enabled(Rule::DistinctAggregateExpansion)
+        && rules.is_enabled(Rule::SingleStageDistinct)
+}
+
+/// Expands a [postponed](is_postponed) grouping, and repeats the rewrites that would have followed.
+pub fn expand_postponed(
+    input: Logical,
+    keys: Vec<Column>,
+    aggregates: Aggregates,
+    columns: &mut Columns,
+    rules: &Rules,
+) -> Logical {
+    let mut outputs = ids(&keys);
+    outputs.extend(aggregates.iter().map(|(column, _)| column.id));
+    let expanded = expand(input, keys, aggregates, columns, rules);
+    let mut expanded = ctes::inline(expanded, columns, rules);
+    prune(&mut expanded, outputs, rules);
+    expanded
+}
+
+fn expand(input: Logical, keys: Vec<Column>, aggregates: Aggregates, columns: &mut Columns, rules: &Rules) -> Logical {
     if aggregates.iter().all(|(_, aggregate)| distinct_argument(aggregate).is_none())
         || !rules.try_fire(Rule::DistinctAggregateExpansion)
     {

@@ -9,6 +9,8 @@ mod implied;
 mod outer_joins;
 mod prune;
 mod pushdown;
+mod set_operations;
+mod sum_offsets;
 mod sums;
 
 use expr::{Column, Context, Expr};
@@ -16,7 +18,7 @@ use model::Rule;
 use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
-pub use aggregates::{Combination, combine};
+pub use aggregates::{Combination, combine, expand_postponed, is_postponed};
 pub use prune::prune;
 pub use pushdown::Pushdown;
 
@@ -25,8 +27,10 @@ use crate::subquery_joins::is_subquery;
 
 pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
     let rules = &context.rules;
+    let root = set_operations::as_joins(root, rules);
     let mut root = sums::without_zeros(root, columns, rules);
     simplify(&mut root, context);
+    let root = sum_offsets::factor(root, columns, rules);
     let root = aggregates::lower(root, columns, rules);
     let mut root = ctes::inline(root, columns, rules);
     outer_joins::strengthen(&mut root, Vec::new(), rules);

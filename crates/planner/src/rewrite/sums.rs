@@ -65,9 +65,9 @@ impl Term {
 }
 
 /// The aggregates of one node, while more are being added.
-struct Grouping<'a> {
-    aggregates: &'a mut Vec<(Column, Aggregate)>,
-    columns: &'a mut Columns,
+pub(super) struct Grouping<'a> {
+    pub aggregates: &'a mut Vec<(Column, Aggregate)>,
+    pub columns: &'a mut Columns,
 }
 
 impl Grouping<'_> {
@@ -86,7 +86,7 @@ impl Grouping<'_> {
         Expr::Coalesce(vec![sum, Expr::Case { branches: vec![(has_zeros, term.zero)], otherwise }])
     }
 
-    fn add(&mut self, name: &str, aggregate: Aggregate, filter: &Option<Expr>) -> Expr {
+    pub fn add(&mut self, name: &str, aggregate: Aggregate, filter: &Option<Expr>) -> Expr {
         let aggregate = Aggregate { filter: filter.clone(), ..aggregate };
         if let Some((column, _)) = self.aggregates.iter().find(|(_, other)| *other == aggregate) {
             return (*column).into();

@@ -1,10 +1,11 @@
-//! One aggregate's states for all groups, and the loops that update them.
+//! The aggregates' states for all groups, and the loops that update them.
 
 use arrow::array::ArrayRef;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use model::Result;
 
 use super::fold::{Fold, FoldUser, Signature};
+use super::records::{Field, Records, Strided};
 use crate::rowset::key::nulls_of;
 
 /// Which group each row of a batch belongs to.
@@ -18,28 +19,82 @@ pub struct GroupIds<'a> {
     pub groups: usize,
 }
 
-pub trait Accumulator: Send {
-    /// Adds the rows that `filter` admits and whose value is not NULL.
-    fn update(&mut self, group_ids: GroupIds, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>);
+/// The states of several aggregates. Those that can be are kept together, in a record for each group.
+pub struct Accumulators {
+    each: Vec<Box<dyn Accumulator>>,
+    records: Records,
+}
 
-    /// Returns each group's result, and forgets them all.
-    fn finish(&mut self, groups: usize) -> Result<ArrayRef>;
+impl Accumulators {
+    pub fn new(signatures: &[Signature]) -> Result<Self> {
+        struct Builder<'a>(Option<&'a mut Records>);
+        impl FoldUser for Builder<'_> {
+            type Output = Box<dyn Accumulator>;
 
+            fn build<F: Fold>(self, fold: F) -> Self::Output {
+                let field = self.0.and_then(|records| records.add_field(fold.empty()));
+                let storage = field.map_or(Storage::Own(Vec::new()), Storage::Shared);
+                Box::new(States { fold, storage, groups: 0, has_value: None, heap_bytes: 0 })
+            }
+        }
+        let mut records = Records::default();
+        let build = |signature: &Signature| signature.build(Builder((signatures.len() > 1).then_some(&mut records)));
+        let each = signatures.iter().map(build).collect::<Result<_>>()?;
+        Ok(Self { each, records })
+    }
+
+    /// Adds to one aggregate the rows that `filter` admits and whose value is not NULL.
+    pub fn update(&mut self, index: usize, ids: GroupIds, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) {
+        self.records.grow(ids.groups);
+        self.each[index].update(&mut self.records, ids, values, filter);
+    }
+
+    /// Returns each aggregate's result for each group, and forgets them all.
+    pub fn finish(&mut self, groups: usize) -> Result<Vec<ArrayRef>> {
+        self.records.grow(groups);
+        let results = self.each.iter_mut().map(|each| each.finish(&mut self.records, groups)).collect();
+        self.records.clear();
+        results
+    }
+
+    /// Returns one aggregate's result for each of so many rows, as if each were a group. It changes no state.
+    pub fn of_each_row(
+        &self,
+        index: usize,
+        rows: usize,
+        values: Option<&ArrayRef>,
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<ArrayRef> {
+        self.each[index].of_each_row(rows, values, filter)
+    }
+
+    pub fn bytes_per_group(&self) -> usize {
+        self.records.stride() + self.each.iter().map(|each| each.bytes_per_group()).sum::<usize>()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.each.iter().map(|each| each.heap_bytes()).sum()
+    }
+}
+
+/// One of the [`Accumulators`], which have made a record for every group before they call it.
+trait Accumulator: Send {
+    fn update(
+        &mut self,
+        records: &mut Records,
+        ids: GroupIds,
+        values: Option<&ArrayRef>,
+        filter: Option<&BooleanBuffer>,
+    );
+
+    fn finish(&mut self, records: &mut Records, groups: usize) -> Result<ArrayRef>;
+
+    fn of_each_row(&self, rows: usize, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) -> Result<ArrayRef>;
+
+    /// What it takes besides its part of the records.
     fn bytes_per_group(&self) -> usize;
 
     fn heap_bytes(&self) -> usize;
-}
-
-pub fn accumulator(signature: Signature) -> Result<Box<dyn Accumulator>> {
-    struct Builder;
-    impl FoldUser for Builder {
-        type Output = Box<dyn Accumulator>;
-
-        fn build<F: Fold>(self, fold: F) -> Self::Output {
-            Box::new(States { fold, states: Vec::new(), has_value: None, heap_bytes: 0 })
-        }
-    }
-    signature.build(Builder)
 }
 
 /// The rows that count: those that a filter admits, and that are not NULL. `None` means all.
@@ -50,9 +105,24 @@ pub fn counted_rows(values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) -
     }
 }
 
+enum Storage<T> {
+    Shared(Field),
+    Own(Vec<T>),
+}
+
+impl<T: 'static> Storage<T> {
+    fn states<'a>(&'a mut self, records: &'a mut Records) -> Strided<'a, T> {
+        match self {
+            Self::Shared(field) => records.column(*field),
+            Self::Own(states) => states.as_mut_slice().into(),
+        }
+    }
+}
+
 struct States<F: Fold> {
     fold: F,
-    states: Vec<F::State>,
+    storage: Storage<F::State>,
+    groups: usize,
     /// Not kept until some row is passed over, because till then every group has a value.
     has_value: Option<Vec<bool>>,
     heap_bytes: usize,
@@ -61,20 +131,28 @@ struct States<F: Fold> {
 impl<F: Fold> States<F> {
     fn track_values(&mut self) {
         if F::NULL_IF_EMPTY {
-            self.has_value.get_or_insert_with(|| vec![true; self.states.len()]);
+            self.has_value.get_or_insert_with(|| vec![true; self.groups]);
         }
     }
 
     fn grow(&mut self, groups: usize) {
-        self.states.resize(groups, self.fold.empty());
+        self.groups = groups;
+        if let Storage::Own(states) = &mut self.storage {
+            states.resize(groups, self.fold.empty());
+        }
         if let Some(has_value) = &mut self.has_value {
             has_value.resize(groups, false);
         }
     }
 
-    fn add_to_groups(&mut self, values: &F::Values, rows_and_ids: impl Iterator<Item = (usize, u32)>) {
+    fn add_to_groups(
+        &mut self,
+        records: &mut Records,
+        values: &F::Values,
+        rows_and_ids: impl Iterator<Item = (usize, u32)>,
+    ) {
         let fold = &self.fold;
-        let states = &mut self.states[..];
+        let mut states = self.storage.states(records);
         let mut heap_bytes = self.heap_bytes;
         let mut add = |row, id: u32| {
             let state = &mut states[id as usize];
@@ -93,8 +171,15 @@ impl<F: Fold> States<F> {
     }
 
     /// The usual case, unrolled: a loop this short is otherwise mostly its own jumps.
-    fn add_every_row(&mut self, values: &F::Values, ids: &[u32]) {
-        fn add<F: Fold>(fold: &F, states: &mut [F::State], values: &F::Values, ids: &[[u32; 8]], heap: &mut usize) {
+    fn add_every_row(&mut self, records: &mut Records, values: &F::Values, ids: &[u32]) {
+        #[inline(never)]
+        fn add<F: Fold>(
+            fold: &F,
+            mut states: Strided<F::State>,
+            values: &F::Values,
+            ids: &[[u32; 8]],
+            heap: &mut usize,
+        ) {
             for (ids, first) in ids.iter().zip((0..).step_by(8)) {
                 for (row, &id) in (first..).zip(ids) {
                     let state = &mut states[id as usize];
@@ -105,20 +190,21 @@ impl<F: Fold> States<F> {
             }
         }
         let (chunks, rest) = ids.as_chunks();
-        add(&self.fold, &mut self.states, values, chunks, &mut self.heap_bytes);
-        self.add_to_groups(values, (ids.len() - rest.len()..).zip(rest.iter().copied()));
+        add(&self.fold, self.storage.states(records), values, chunks, &mut self.heap_bytes);
+        self.add_to_groups(records, values, (ids.len() - rest.len()..).zip(rest.iter().copied()));
     }
 
     /// The state is a local here, so that it stays in registers and the loop can be vectorised.
-    fn add_to_only_group(&mut self, values: &F::Values, rows: impl Iterator<Item = usize>) {
-        let mut state = std::mem::replace(&mut self.states[0], self.fold.empty());
+    fn add_to_only_group(&mut self, records: &mut Records, values: &F::Values, rows: impl Iterator<Item = usize>) {
+        let mut states = self.storage.states(records);
+        let mut state = std::mem::replace(&mut states[0], self.fold.empty());
         let mut any = false;
         for row in rows {
             self.fold.add(&mut state, values, row);
             any = true;
         }
         self.heap_bytes = F::heap_bytes(&state);
-        self.states[0] = state;
+        states[0] = state;
         if let Some(has_value) = &mut self.has_value {
             has_value[0] |= any;
         }
@@ -126,34 +212,67 @@ impl<F: Fold> States<F> {
 }
 
 impl<F: Fold> Accumulator for States<F> {
-    fn update(&mut self, group_ids: GroupIds, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) {
+    fn update(
+        &mut self,
+        records: &mut Records,
+        ids: GroupIds,
+        values: Option<&ArrayRef>,
+        filter: Option<&BooleanBuffer>,
+    ) {
+        let GroupIds { ids, rows, groups } = ids;
         let counted = counted_rows(values, filter);
         if counted.is_some() {
             self.track_values();
         }
-        self.grow(group_ids.groups);
+        self.grow(groups);
         let values = &self.fold.values(values);
-        match (group_ids.ids, counted) {
-            (Some(ids), None) if self.has_value.is_none() => self.add_every_row(values, ids),
-            (Some(ids), None) => self.add_to_groups(values, ids.iter().copied().enumerate()),
-            (Some(ids), Some(counted)) => self.add_to_groups(values, counted.set_indices().map(|row| (row, ids[row]))),
-            (None, None) => self.add_to_only_group(values, 0..group_ids.rows),
-            (None, Some(counted)) => self.add_to_only_group(values, counted.set_indices()),
+        match (ids, counted) {
+            (Some(ids), None) if self.has_value.is_none() => self.add_every_row(records, values, ids),
+            (Some(ids), None) => self.add_to_groups(records, values, ids.iter().copied().enumerate()),
+            (Some(ids), Some(counted)) => {
+                self.add_to_groups(records, values, counted.set_indices().map(|row| (row, ids[row])))
+            }
+            (None, None) => self.add_to_only_group(records, values, 0..rows),
+            (None, Some(counted)) => self.add_to_only_group(records, values, counted.set_indices()),
         }
     }
 
-    fn finish(&mut self, groups: usize) -> Result<ArrayRef> {
-        if self.states.len() < groups {
+    fn finish(&mut self, records: &mut Records, groups: usize) -> Result<ArrayRef> {
+        if self.groups < groups {
             self.track_values();
             self.grow(groups);
         }
+        self.groups = 0;
         self.heap_bytes = 0;
         let nulls = self.has_value.take().map(NullBuffer::from).filter(|nulls| nulls.null_count() > 0);
-        self.fold.finish(std::mem::take(&mut self.states), nulls)
+        let states = match &mut self.storage {
+            Storage::Own(states) => std::mem::take(states),
+            Storage::Shared(field) => {
+                let states = records.column::<F::State>(*field);
+                (0..groups).map(|group| states[group].clone()).collect()
+            }
+        };
+        self.fold.finish(states, nulls)
+    }
+
+    fn of_each_row(&self, rows: usize, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) -> Result<ArrayRef> {
+        let counted = counted_rows(values, filter);
+        let values = &self.fold.values(values);
+        let state_of = |row: usize| {
+            let mut state = self.fold.empty();
+            self.fold.add(&mut state, values, row);
+            state
+        };
+        let Some(counted) = counted else { return self.fold.finish((0..rows).map(state_of).collect(), None) };
+        let mut states = vec![self.fold.empty(); rows];
+        counted.set_indices().for_each(|row| states[row] = state_of(row));
+        let nulls = Some(NullBuffer::new(counted)).filter(|nulls| F::NULL_IF_EMPTY && nulls.null_count() > 0);
+        self.fold.finish(states, nulls)
     }
 
     fn bytes_per_group(&self) -> usize {
-        size_of::<F::State>() + 1
+        let own = if let Storage::Own(_) = self.storage { size_of::<F::State>() } else { 0 };
+        own + usize::from(self.has_value.is_some())
     }
 
     fn heap_bytes(&self) -> usize {

@@ -1,15 +1,22 @@
-//! Complete aggregation by [sorting](super::sorted), for many groups: one bucket of them at a time.
+//! Complete aggregation of many groups whose values are needed together: one bucket of them at a time.
 //!
-//! Sorting everything at once makes runs on disk, and one reader must merge them all. A bucket is more likely to be
-//! sorted in memory, and every worker can take one.
+//! [Sorting](super::sorted) everything at once makes runs on disk, and one reader must merge them all. A bucket is more
+//! likely to be sorted in memory, and every worker can take one.
+//!
+//! [DISTINCT counts and sums](super::distinct) need no order, so for them a bucket is hashed first. If that does not fit,
+//! the bucket is divided again, or sorted if its groups are too few to divide.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use model::{Batch, Result};
+use memory::Reservation;
+use model::{Batch, Result, Rule};
 use plan::physical::Node;
 
-use super::parts;
+use super::distinct::{DistinctTable, can_hash};
+use super::hashed::DEEPEST_LEVEL;
 use super::sorted::SortedAggregation;
+use super::{Aggregation, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::operators::sort::external::Sorter;
 use crate::rowset::block::no_rows;
@@ -20,18 +27,29 @@ use crate::rowset::columns::positions;
 /// filling the buckets only copies the rows once more.
 pub const LEAST_GROUPS: f64 = 8.0;
 
+/// A bucket that outgrows memory with fewer groups than this owes its size to large groups, which no division parts.
+const LEAST_GROUPS_TO_DIVIDE: usize = 64;
+
 pub struct ByBuckets {
     sorted: Arc<SortedAggregation>,
+    /// Present if buckets may be hashed.
+    hashed: Option<Arc<Aggregation>>,
+    keys: Vec<usize>,
     buckets: Arc<Buckets>,
-    workers: usize,
+    setup: Setup,
 }
 
 impl ByBuckets {
     /// The node must have keys.
     pub fn new(node: &Node, setup: &Setup) -> Result<Self> {
-        let keys = positions(parts(node)?.0, &node.inputs[0].column_ids())?;
+        let (keys, aggregates) = parts(node)?;
+        let keys = positions(keys, &node.inputs[0].column_ids())?;
         let sorted = Arc::new(SortedAggregation::new(node, setup)?);
-        Ok(Self { sorted, buckets: Buckets::new(keys, 0, &setup.memory), workers: setup.workers })
+        let may_hash = aggregates.iter().all(|(_, aggregate)| can_hash(aggregate))
+            && setup.context.rules.try_fire(Rule::HashDistinctAggregation);
+        let hashed = may_hash.then(|| Aggregation::new(node, setup).map(Arc::new)).transpose()?;
+        let buckets = Buckets::new(keys.clone(), 0, &setup.memory);
+        Ok(Self { sorted, hashed, keys, buckets, setup: setup.clone() })
     }
 }
 
@@ -41,7 +59,8 @@ impl Breaker for ByBuckets {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        Ok(Box::new(BucketReader { shared: self, bucket: None }))
+        let levels = vec![self.buckets.clone()];
+        Ok(Box::new(BucketReader { shared: self, levels, bucket: None, output: VecDeque::new(), drained: None }))
     }
 }
 
@@ -59,32 +78,107 @@ impl Writer for BucketWriter {
 
 struct BucketReader {
     shared: Arc<ByBuckets>,
+    /// The buckets that all readers share, and above them those that this reader has made of one, and so on.
+    levels: Vec<Arc<Buckets>>,
     bucket: Option<Bucket>,
+    output: VecDeque<Batch>,
+    /// The table that `output` came from. Its reservation pays for that, and its sizes will suit the next bucket.
+    drained: Option<Box<DistinctTable>>,
 }
 
 enum Bucket {
-    Sorting(BucketRows, Vec<Sorter>),
+    Hashing(BucketRows, Box<DistinctTable>),
+    Dividing(Unread, Box<Distributor>),
+    Sorting(Unread, Vec<Sorter>),
     Reading(Box<dyn Reader>),
+}
+
+/// The rows of a bucket, of which the first may have been given back by a table.
+struct Unread {
+    given_back: Option<(std::vec::IntoIter<Batch>, Reservation)>,
+    rest: BucketRows,
+}
+
+impl Unread {
+    fn next(&mut self) -> Result<Option<Batch>> {
+        if let Some(batch) = self.given_back.as_mut().and_then(|(batches, _)| batches.next()) {
+            return Ok(Some(batch));
+        }
+        self.given_back = None;
+        self.rest.next().transpose()
+    }
+}
+
+impl BucketReader {
+    fn claim(&mut self) -> Result<Option<Bucket>> {
+        let ByBuckets { sorted, hashed, setup, .. } = &*self.shared;
+        let drained = self.drained.take();
+        while let Some(buckets) = self.levels.last() {
+            let Some(rest) = buckets.claim()? else {
+                self.levels.pop();
+                continue;
+            };
+            return Ok(Some(match (hashed, drained) {
+                (_, Some(table)) => Bucket::Hashing(rest, table),
+                (Some(hashed), None) => Bucket::Hashing(rest, Box::new(DistinctTable::new(hashed.clone(), setup)?)),
+                (None, None) => Bucket::Sorting(Unread { given_back: None, rest }, sorted.sorters(setup.workers)),
+            }));
+        }
+        Ok(None)
+    }
+
+    /// Starts a bucket again, because its table has outgrown memory.
+    fn start_again(&mut self, rest: BucketRows, table: DistinctTable) -> Bucket {
+        let ByBuckets { sorted, keys, setup, .. } = &*self.shared;
+        let level = self.levels.last().expect("a bucket is being read").level();
+        let is_divisible = table.groups() >= LEAST_GROUPS_TO_DIVIDE && level < DEEPEST_LEVEL;
+        let (batches, reservation) = table.into_rows();
+        let rows = Unread { given_back: Some((batches.into_iter(), reservation)), rest };
+        if !is_divisible {
+            return Bucket::Sorting(rows, sorted.sorters(setup.workers));
+        }
+        let buckets = Buckets::new(keys.clone(), level + 1, &setup.memory);
+        self.levels.push(buckets.clone());
+        Bucket::Dividing(rows, Box::new(buckets.distributor()))
+    }
+
+    /// Does a batch's worth of work on a bucket. Returns `None` once that is finished.
+    fn advance(&mut self, bucket: Bucket) -> Result<Option<Bucket>> {
+        Ok(Some(match bucket {
+            Bucket::Hashing(mut rows, mut table) => {
+                let Some(batch) = rows.next().transpose()? else {
+                    self.output = table.drain()?;
+                    self.drained = Some(table);
+                    return Ok(None);
+                };
+                if table.push(batch)? { Bucket::Hashing(rows, table) } else { self.start_again(rows, *table) }
+            }
+            Bucket::Dividing(mut rows, mut distributor) => {
+                let Some(batch) = rows.next()? else { return distributor.finish().map(|()| None) };
+                distributor.push(&batch)?;
+                Bucket::Dividing(rows, distributor)
+            }
+            Bucket::Sorting(mut rows, mut sorters) => match rows.next()? {
+                Some(batch) => self.shared.sorted.push(&mut sorters, batch).map(|()| Bucket::Sorting(rows, sorters))?,
+                None => Bucket::Reading(self.shared.sorted.clone().read(sorters)?),
+            },
+            Bucket::Reading(mut reader) => {
+                let Some(groups) = reader.next()? else { return Ok(None) };
+                self.output.push_back(groups);
+                Bucket::Reading(reader)
+            }
+        }))
+    }
 }
 
 impl Reader for BucketReader {
     fn next(&mut self) -> Result<Option<Batch>> {
-        let ByBuckets { sorted, buckets, workers } = &*self.shared;
-        self.bucket = match self.bucket.take() {
-            None => {
-                let Some(rows) = buckets.claim()? else { return Ok(None) };
-                Some(Bucket::Sorting(rows, sorted.sorters(*workers)))
-            }
-            Some(Bucket::Sorting(mut rows, mut sorters)) => match rows.next().transpose()? {
-                Some(batch) => sorted.push(&mut sorters, batch).map(|()| Some(Bucket::Sorting(rows, sorters)))?,
-                None => Some(Bucket::Reading(sorted.clone().read(sorters)?)),
-            },
-            Some(Bucket::Reading(mut reader)) => {
-                let groups = reader.next()?;
-                self.bucket = groups.is_some().then_some(Bucket::Reading(reader));
-                return Ok(groups.or_else(|| Some(no_rows())));
-            }
-        };
-        Ok(Some(no_rows()))
+        if self.output.is_empty() {
+            let Some(bucket) = self.bucket.take().map_or_else(|| self.claim(), |bucket| Ok(Some(bucket)))? else {
+                return Ok(None);
+            };
+            self.bucket = self.advance(bucket)?;
+        }
+        Ok(Some(self.output.pop_front().unwrap_or_else(no_rows)))
     }
 }

@@ -71,6 +71,10 @@ impl Coder {
         }
     }
 
+    pub fn strings(&self) -> usize {
+        if let Self::Strings(strings) = self { strings.interner.codes() - 1 } else { 0 }
+    }
+
     pub fn heap_bytes(&self) -> usize {
         if let Self::Strings(strings) = self { strings.interner.held_bytes() } else { 0 }
     }

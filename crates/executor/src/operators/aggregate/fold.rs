@@ -77,6 +77,12 @@ impl Signature {
         Self { function, argument: Some(self.result), ..self }
     }
 
+    /// Whether the result for one value is that value.
+    pub fn keeps_single_value(self) -> bool {
+        use AggregateFunction::*;
+        matches!(self.function, Sum | Min | Max | AnyValue | BitAnd | BitOr) && self.argument == Some(self.result)
+    }
+
     pub fn is_fold(self) -> bool {
         use AggregateFunction::*;
         !matches!(self.function, StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode)

@@ -134,6 +134,11 @@ impl Groups {
         self.words[0].len()
     }
 
+    /// The number of strings in the key that has the most.
+    pub fn most_strings(&self) -> usize {
+        self.coders.iter().map(Coder::strings).max().unwrap_or(0)
+    }
+
     /// What it holds, with room for its vectors to double.
     pub fn held_bytes(&self) -> usize {
         let slots = 4 * self.slots.len();

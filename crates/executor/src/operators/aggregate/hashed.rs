@@ -19,7 +19,7 @@ use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
-const DEEPEST_LEVEL: u32 = 8;
+pub const DEEPEST_LEVEL: u32 = 8;
 
 /// What a part's table may hold even if it is lent nothing. Each part that overflowed would make a file for each bucket.
 const LEAST_PART_BYTES: usize = 2 << 20;

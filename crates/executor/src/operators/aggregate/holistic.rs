@@ -12,7 +12,7 @@ use arrow::datatypes::{Float64Type, IntervalMonthDayNanoType};
 use memory::{Account, Reservation};
 use model::{Batch, Interval, Layout, Result, SqlError, SqlState};
 
-use super::accumulator::{Accumulator, GroupIds, accumulator};
+use super::accumulator::{Accumulators, GroupIds};
 use super::fold::{out_of_range, strings_as};
 use super::sum::interval_out_of_range;
 use super::table::{Call, true_rows};
@@ -25,10 +25,7 @@ const LONGEST_STRING: usize = 1 << 30;
 /// An aggregate, and where its inputs are in a block.
 #[derive(Clone, Copy)]
 pub enum Summary {
-    Fold {
-        call: Call,
-        distinct: bool,
-    },
+    Fold(Call),
     Concatenation {
         value: usize,
         delimiter: usize,
@@ -55,7 +52,7 @@ pub trait HolisticAggregate: Send {
 impl Summary {
     pub fn start(self, groups: usize, memory: &Account) -> Result<Box<dyn HolisticAggregate>> {
         Ok(match self {
-            Self::Fold { call, distinct } => Box::new(Folding { call, distinct, states: accumulator(call.signature)? }),
+            Self::Fold(call) => Box::new(Folding { call, states: Accumulators::new(&[call.signature])? }),
             Self::Concatenation { value, delimiter, distinct, layout } => {
                 Box::new(Concatenating { value, delimiter, distinct, results: Concatenation::new(layout, memory) })
             }
@@ -69,21 +66,20 @@ impl Summary {
 
 struct Folding {
     call: Call,
-    distinct: bool,
-    states: Box<dyn Accumulator>,
+    states: Accumulators,
 }
 
 impl HolisticAggregate for Folding {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
         let group_ids = GroupIds { ids: Some(ids), rows: ids.len(), groups: ids[ids.len() - 1] as usize + 1 };
         let filter = self.call.filter.map(|filter| true_rows(block.column(filter)));
-        let filter = if self.distinct { Some(starts_peers(block)) } else { filter.as_ref() };
-        self.states.update(group_ids, self.call.argument.map(|argument| block.column(argument)), filter);
+        let filter = if self.call.distinct { Some(starts_peers(block)) } else { filter.as_ref() };
+        self.states.update(0, group_ids, self.call.argument.map(|argument| block.column(argument)), filter);
         Ok(())
     }
 
     fn finish(&mut self, tape: &Tape) -> Result<ArrayRef> {
-        self.states.finish(tape.partitions().len() - 1)
+        Ok(self.states.finish(tape.partitions().len() - 1)?.remove(0))
     }
 }
 

@@ -6,18 +6,21 @@
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
 //! than memory. An operator with any of these sorts instead ([`sorted`], perhaps [`by_buckets`]), unless they are just [`percentiles`] of a
-//! few groups.
+//! few groups. A bucket with only [`distinct`] counts and sums is hashed if it fits.
 
 mod accumulator;
 mod by_buckets;
 mod coder;
+mod distinct;
 pub(crate) mod fold;
 mod groups;
 mod hashed;
 mod holistic;
+mod key_rows;
 mod narrowing;
 mod partial;
 mod percentiles;
+mod records;
 #[cfg(test)]
 pub(crate) mod reference;
 mod sorted;
@@ -130,15 +133,21 @@ pub(crate) fn guarded(argument: &Expr, filter: Option<&Expr>) -> Expr {
 impl Call {
     fn new(aggregate: &Aggregate, projection: &mut Projection) -> Result<Self> {
         let filter = aggregate.filter.as_ref();
+        let signature = Signature::of(aggregate);
+        if aggregate.distinct && !aggregate.is_decomposable() {
+            let argument = Some(projection.add(&filtered(&aggregate.args[0], filter))?);
+            return Ok(Self { signature, argument, filter: None, distinct: true });
+        }
         Ok(Self {
-            signature: Signature::of(aggregate),
+            signature,
             argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
+            distinct: false,
         })
     }
 }
 
-/// A node whose aggregates are all folds, made ready to run.
+/// A node whose aggregates are all folds, perhaps of DISTINCT values, made ready to run.
 struct Aggregation {
     /// Makes the keys, and then the arguments and filters.
     projection: Projection,

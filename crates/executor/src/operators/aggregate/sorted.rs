@@ -14,7 +14,7 @@ use model::{Batch, Result};
 use parking_lot::Mutex;
 use plan::physical::Node;
 
-use super::accumulator::accumulator;
+use super::accumulator::Accumulators;
 use super::fold::Signature;
 use super::holistic::{HolisticAggregate, Summary};
 use super::table::Call;
@@ -48,7 +48,7 @@ impl Stream {
     fn add(&mut self, aggregate: &Aggregate) -> Result<()> {
         use AggregateFunction::*;
         if aggregate.is_decomposable() {
-            self.summaries.push(Summary::Fold { call: Call::new(aggregate, &mut self.projection)?, distinct: false });
+            self.summaries.push(Summary::Fold(Call::new(aggregate, &mut self.projection)?));
             return Ok(());
         }
         let signature = Signature::of(aggregate);
@@ -74,7 +74,7 @@ impl Stream {
                 interpolates: aggregate.function == PercentileCont,
             },
             Mode => Summary::Mode { value: ordered_value() },
-            _ => Summary::Fold { call: Call { signature, argument: Some(argument(0)?), filter: None }, distinct },
+            _ => Summary::Fold(Call { signature, argument: Some(argument(0)?), filter: None, distinct }),
         });
         Ok(())
     }
@@ -168,7 +168,7 @@ impl SortedAggregation {
 
 fn row_for_nothing(aggregates: &[(Column, Aggregate)]) -> Result<Batch> {
     let result = |(_, aggregate): &(Column, Aggregate)| match Signature::of(aggregate) {
-        signature if signature.is_fold() => accumulator(signature)?.finish(1),
+        signature if signature.is_fold() => Ok(Accumulators::new(&[signature])?.finish(1)?.remove(0)),
         signature => Ok(arrow::array::new_null_array(&signature.result.data_type(), 1)),
     };
     Ok(Batch::new(aggregates.iter().map(result).collect::<Result<_>>()?, 1))

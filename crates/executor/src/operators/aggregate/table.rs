@@ -10,12 +10,13 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Rule, Rules};
 
-use super::accumulator::{Accumulator, GroupIds, accumulator};
+use super::accumulator::{Accumulators, GroupIds};
 use super::coder::is_reversible;
 use super::fold::Signature;
 use super::groups::Groups;
+use super::key_rows::KeyRows;
 use crate::operator::Setup;
 use crate::rowset::{block, may_hold};
 
@@ -24,12 +25,18 @@ pub const LEAST_TABLE_BYTES: usize = 384 << 10;
 /// Text offsets have 31 bits, and a table this large has long since left the cache.
 const MOST_TABLE_BYTES: usize = 256 << 20;
 
+/// Keys are no longer coded after a table that had this many groups, and in some key a string for every few of them.
+const LEAST_UNCODED_GROUPS: usize = 256;
+const MOST_GROUPS_PER_STRING: usize = 4;
+
 /// An aggregate, and where its inputs are in a batch.
 #[derive(Clone, Copy)]
 pub struct Call {
     pub signature: Signature,
     pub argument: Option<usize>,
     pub filter: Option<usize>,
+    /// Whether each value counts once in its group. Such a call has no filter, and is not for a [`Table`].
+    pub distinct: bool,
 }
 
 /// What a table computes. Its input's first columns are the keys.
@@ -46,6 +53,7 @@ impl AggregateSpec {
             signature: call.signature.combining(),
             argument: Some(position),
             filter: None,
+            distinct: false,
         };
         AggregateSpec { keys: self.keys.clone(), calls: self.calls.iter().zip(self.keys.len()..).map(call).collect() }
     }
@@ -54,9 +62,13 @@ impl AggregateSpec {
 pub struct Table {
     keys: usize,
     groups: Groups,
-    aggregates: Vec<(Call, Box<dyn Accumulator>)>,
-    /// For each key that cannot be rebuilt from its codes, its position, and a value from each group.
-    originals: Vec<(usize, Box<dyn Accumulator>)>,
+    /// Takes the place of `groups`, once a drain has shown that coding the keys does not pay.
+    key_rows: Option<KeyRows>,
+    /// The aggregates, and after them a call that picks a value from each group for each of `original_keys`.
+    calls: Vec<Call>,
+    accumulators: Accumulators,
+    /// The keys that cannot be rebuilt from their codes.
+    original_keys: Vec<usize>,
     /// The group of each row of the last batch.
     ids: Vec<u32>,
     memory: Account,
@@ -64,18 +76,28 @@ pub struct Table {
     /// What it may hold even if it is lent nothing.
     floor: usize,
     is_short_of_memory: bool,
+    rules: Rules,
 }
 
 impl Table {
     pub fn new(spec: &AggregateSpec, setup: &Setup) -> Result<Self> {
-        let aggregates = spec.calls.iter().map(|&call| Ok((call, accumulator(call.signature)?)));
-        let originals = spec.keys.iter().enumerate().filter(|&(_, &layout)| !is_reversible(layout));
-        let originals = originals.map(|(key, &layout)| Ok((key, accumulator(Signature::any_value(layout))?)));
+        let original_keys: Vec<_> = (0..spec.keys.len()).filter(|&key| !is_reversible(spec.keys[key])).collect();
+        let original = |&key: &usize| Call {
+            signature: Signature::any_value(spec.keys[key]),
+            argument: Some(key),
+            filter: None,
+            distinct: false,
+        };
+        let calls: Vec<_> = spec.calls.iter().copied().chain(original_keys.iter().map(original)).collect();
+        assert!(calls.iter().all(|call| !call.distinct), "a table folds every value");
         Ok(Self {
             keys: spec.keys.len(),
             groups: Groups::new(&spec.keys, setup),
-            aggregates: aggregates.collect::<Result<_>>()?,
-            originals: originals.collect::<Result<_>>()?,
+            accumulators: Accumulators::new(&calls.iter().map(|call| call.signature).collect::<Vec<_>>())?,
+            calls,
+            original_keys,
+            key_rows: None,
+            rules: setup.context.rules.clone(),
             ids: Vec::new(),
             memory: setup.memory.clone(),
             reservation: setup.memory.reservation(),
@@ -89,7 +111,11 @@ impl Table {
     }
 
     pub fn groups(&self) -> usize {
-        if self.keys == 0 { 1 } else { self.groups.count() }
+        match &self.key_rows {
+            _ if self.keys == 0 => 1,
+            Some(key_rows) => key_rows.count(),
+            None => self.groups.count(),
+        }
     }
 
     /// The group of each row of the last batch, if there are keys.
@@ -106,9 +132,9 @@ impl Table {
     /// Cuts a batch into pieces that each add a bounded amount to the table, even if every row is a new group.
     pub fn pieces(&self, batch: &Batch) -> Vec<Batch> {
         let copies_strings =
-            self.aggregates.iter().any(|(call, _)| matches!(call.signature.result, Layout::Text | Layout::Bytes));
+            self.calls.iter().any(|call| matches!(call.signature.result, Layout::Text | Layout::Bytes));
         let pieces = if copies_strings { block::pieces(batch, BATCH_BYTES) } else { vec![batch.clone()] };
-        let most = (BATCH_BYTES / self.bytes_per_group().max(1)).clamp(256, 2 * BATCH_ROWS);
+        let most = (BATCH_BYTES / self.accumulators.bytes_per_group().max(1)).clamp(256, 2 * BATCH_ROWS);
         let cut = |piece: Batch| {
             (0..piece.rows()).step_by(most).map(move |start| piece.slice(start, most.min(piece.rows() - start)))
         };
@@ -117,15 +143,19 @@ impl Table {
 
     /// Adds one of the [`Table::pieces`].
     pub fn update(&mut self, batch: &Batch) -> Result<()> {
-        if self.keys > 0 {
-            self.groups.assign(&batch.columns()[..self.keys], &mut self.ids)?;
+        let keys = &batch.columns()[..self.keys];
+        match &mut self.key_rows {
+            _ if keys.is_empty() => {}
+            Some(key_rows) => key_rows.assign(&Batch::new(keys.to_vec(), batch.rows()), &mut self.ids)?,
+            None => self.groups.assign(keys, &mut self.ids)?,
         }
         let groups = self.groups();
         let group_ids = GroupIds { ids: (groups > 1).then_some(&self.ids), rows: batch.rows(), groups };
-        for (key, original) in &mut self.originals {
-            original.update(group_ids, Some(batch.column(*key)), None);
+        for (index, call) in self.calls.iter().enumerate() {
+            let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
+            let values = call.argument.map(|argument| batch.column(argument));
+            self.accumulators.update(index, group_ids, values, filter.as_ref());
         }
-        update_all(&mut self.aggregates, group_ids, batch);
         Ok(())
     }
 
@@ -153,48 +183,57 @@ impl Table {
     /// Takes the groups out, and leaves the table empty. They stay on its account until it is next accounted for.
     pub fn drain(&mut self) -> Result<VecDeque<Batch>> {
         let groups = self.groups();
-        let mut columns = self.groups.finish()?;
-        self.groups.expected = if self.is_short_of_memory { groups / 2 } else { groups };
-        for (key, original) in &mut self.originals {
-            columns[*key] = Some(original.finish(groups)?);
+        let mut results = self.accumulators.finish(groups)?;
+        let originals = results.split_off(results.len() - self.original_keys.len());
+        let (chunks, has_distinct_strings) = match &mut self.key_rows {
+            Some(key_rows) => (key_rows.finish(), true),
+            None => {
+                let has_distinct_strings = self.groups.most_strings() * MOST_GROUPS_PER_STRING >= groups;
+                let mut keys = self.groups.finish()?;
+                self.original_keys.iter().zip(originals).for_each(|(&key, original)| keys[key] = Some(original));
+                (vec![Batch::new(keys.into_iter().flatten().collect(), groups)], has_distinct_strings)
+            }
+        };
+        let expected = if self.is_short_of_memory { groups / 2 } else { groups };
+        let leaves_keys_uncoded =
+            has_distinct_strings && groups >= LEAST_UNCODED_GROUPS && self.rules.try_fire(Rule::UncodedGroupKeys);
+        self.groups.expected = expected;
+        self.key_rows = leaves_keys_uncoded.then(|| KeyRows::expecting(expected));
+
+        let results = Batch::new(results, groups);
+        let mut output = VecDeque::new();
+        let mut done = 0;
+        for keys in chunks {
+            let rows = keys.rows();
+            let columns = [keys.into_columns(), results.slice(done, rows).into_columns()].concat();
+            output.extend(block::pieces(&Batch::new(columns, rows), BATCH_BYTES / 2));
+            done += rows;
         }
-        let keys = columns.into_iter().flatten().map(Ok);
-        let results = self.aggregates.iter_mut().map(|(_, accumulator)| accumulator.finish(groups));
-        let all = Batch::new(keys.chain(results).collect::<Result<_>>()?, groups);
-        Ok(block::pieces(&all, BATCH_BYTES / 2).into())
+        assert_eq!(done, groups, "every group has its keys");
+        Ok(output)
     }
 
     /// What an empty table would give for this batch if no two rows had the same keys.
-    pub fn bypass(&mut self, batch: &Batch) -> Result<Batch> {
-        let rows = batch.rows();
-        self.ids.clear();
-        self.ids.extend(0..rows as u32);
-        update_all(&mut self.aggregates, GroupIds { ids: Some(&self.ids), rows, groups: rows }, batch);
+    pub fn bypass(&self, batch: &Batch) -> Result<Batch> {
+        let result = |(index, call): (usize, &Call)| {
+            let values = call.argument.map(|argument| batch.column(argument));
+            let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
+            match values {
+                Some(values) if filter.is_none() && call.signature.keeps_single_value() => Ok(values.clone()),
+                _ => self.accumulators.of_each_row(index, batch.rows(), values, filter.as_ref()),
+            }
+        };
         let keys = batch.columns()[..self.keys].iter().cloned().map(Ok);
-        let results = self.aggregates.iter_mut().map(|(_, accumulator)| accumulator.finish(rows));
-        Ok(Batch::new(keys.chain(results).collect::<Result<_>>()?, rows))
-    }
-
-    fn accumulators(&self) -> impl Iterator<Item = &dyn Accumulator> {
-        let aggregates = self.aggregates.iter().map(|(_, accumulator)| &**accumulator);
-        aggregates.chain(self.originals.iter().map(|(_, original)| &**original))
-    }
-
-    fn bytes_per_group(&self) -> usize {
-        self.accumulators().map(Accumulator::bytes_per_group).sum()
+        let aggregates = &self.calls[..self.calls.len() - self.original_keys.len()];
+        let columns = keys.chain(aggregates.iter().enumerate().map(result)).collect::<Result<_>>()?;
+        Ok(Batch::new(columns, batch.rows()))
     }
 
     /// States count twice: a vector doubles as it grows, and is copied as it is finished.
     fn held_bytes(&self) -> usize {
-        let heap: usize = self.accumulators().map(Accumulator::heap_bytes).sum();
-        (self.groups.held_bytes() + 2 * (self.bytes_per_group() * self.groups() + heap)).next_multiple_of(16 << 10)
-    }
-}
-
-fn update_all(aggregates: &mut [(Call, Box<dyn Accumulator>)], group_ids: GroupIds, batch: &Batch) {
-    for (call, accumulator) in aggregates {
-        let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
-        accumulator.update(group_ids, call.argument.map(|argument| batch.column(argument)), filter.as_ref());
+        let states = self.accumulators.bytes_per_group() * self.groups() + self.accumulators.heap_bytes();
+        let keys = self.key_rows.as_ref().map_or_else(|| self.groups.held_bytes(), KeyRows::held_bytes);
+        (keys + 2 * states).next_multiple_of(16 << 10)
     }
 }
 

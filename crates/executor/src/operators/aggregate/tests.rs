@@ -98,6 +98,36 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
 }
 
 #[test]
+fn distinct_counts_and_sums_agree_with_the_reference_whether_their_buckets_are_hashed_divided_or_sorted() {
+    let distinct = |aggregate| Aggregate { distinct: true, ..aggregate };
+    let check = |sample: &Sample, keys: usize, aggregates: &[Aggregate], seed: u64| {
+        let node = Node { estimated_rows: 1e6, ..node(sample, keys, aggregates, false) };
+        let order: Vec<_> = sample.columns[..keys].iter().copied().map(ascending).collect();
+        let expected = expected(sample, keys, aggregates);
+        for budget in BUDGETS {
+            let setup = setup(budget, 2);
+            let mut rows = sample.run(complete(&node, &setup).unwrap(), setup.workers).unwrap();
+            rows.sort_by(|a, b| compare(a, b, &order));
+            assert_same(&rows, &expected, &seed);
+            assert!(setup.context.rules.fired().contains(Rule::HashDistinctAggregation));
+        }
+    };
+    for seed in (0..44).filter(|seed| seed % 4 > 0) {
+        let (sample, keys) = random_sample(seed, &mut StdRng::seed_from_u64(seed));
+        let [value, other, flag] = sample.columns[keys..] else { unreachable!() };
+        let flagged = call(Count, value).map(|count| Aggregate { filter: Some(flag.into()), ..count });
+        let calls = [call(Count, value), call(Sum, value), call(Count, other), flagged];
+        let mut aggregates: Vec<_> = calls.into_iter().flatten().map(distinct).collect();
+        aggregates.extend(call(Count, value));
+        check(&sample, keys, &aggregates, seed);
+    }
+    // In the least memory, the first group's bucket is divided because of its neighbours, and then sorted.
+    let row = |n: i128| vec![Value::Int(if n % 2 == 0 { 0 } else { n / 4 }), Value::Int(n / 3)];
+    let sample = Sample::of_rows(&[Type::Int4, Type::Int8], (0..300_000).map(row));
+    check(&sample, 1, &[distinct(call(Count, sample.columns[1]).unwrap())], 0);
+}
+
+#[test]
 fn percentiles_with_or_without_folds_agree_with_the_reference_whether_the_groups_are_few_or_many() {
     for seed in 0..48 {
         let random = &mut StdRng::seed_from_u64(seed);
