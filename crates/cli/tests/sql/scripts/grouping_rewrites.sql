@@ -37,3 +37,12 @@ SELECT count(*), sum(kinds * parties), sum(total), sum(rows) FROM (
     SELECT count(DISTINCT kind) AS kinds, count(DISTINCT party) FILTER (WHERE n % 3 > 0) AS parties, sum(DISTINCT kind) AS total,
         count(*) AS rows
     FROM lines GROUP BY account) accounts;
+-- Groupings that are expanded only during placement, inside a recursion and over a shared input.
+WITH RECURSIVE walk (id, seen) AS (
+    SELECT 1, 0::bigint
+    UNION ALL
+    SELECT id + 1, (SELECT count(DISTINCT code) + count(DISTINCT ratio) FROM bank WHERE bank.id >= walk.id) FROM walk WHERE id < 4)
+SELECT * FROM walk ORDER BY id;
+SELECT code, count(DISTINCT id), count(DISTINCT other)
+FROM (WITH shared AS MATERIALIZED (SELECT id, code FROM books) SELECT a.*, b.id AS other FROM shared a JOIN shared b USING (code)) pairs
+GROUP BY code ORDER BY code;

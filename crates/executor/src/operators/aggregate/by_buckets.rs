@@ -128,18 +128,18 @@ impl BucketReader {
     }
 
     /// Starts a bucket again, because its table has outgrown memory.
-    fn start_again(&mut self, rest: BucketRows, table: DistinctTable) -> Bucket {
+    fn start_again(&mut self, rest: BucketRows, table: DistinctTable) -> Result<Bucket> {
         let ByBuckets { sorted, keys, setup, .. } = &*self.shared;
         let level = self.levels.last().expect("a bucket is being read").level();
         let is_divisible = table.groups() >= LEAST_GROUPS_TO_DIVIDE && level < DEEPEST_LEVEL;
-        let (batches, reservation) = table.into_rows();
+        let (batches, reservation) = table.into_rows()?;
         let rows = Unread { given_back: Some((batches.into_iter(), reservation)), rest };
         if !is_divisible {
-            return Bucket::Sorting(rows, sorted.sorters(setup.workers));
+            return Ok(Bucket::Sorting(rows, sorted.sorters(setup.workers)));
         }
         let buckets = Buckets::new(keys.clone(), level + 1, &setup.memory);
         self.levels.push(buckets.clone());
-        Bucket::Dividing(rows, Box::new(buckets.distributor()))
+        Ok(Bucket::Dividing(rows, Box::new(buckets.distributor())))
     }
 
     /// Does a batch's worth of work on a bucket. Returns `None` once that is finished.
@@ -151,7 +151,7 @@ impl BucketReader {
                     self.drained = Some(table);
                     return Ok(None);
                 };
-                if table.push(batch)? { Bucket::Hashing(rows, table) } else { self.start_again(rows, *table) }
+                if table.push(batch)? { Bucket::Hashing(rows, table) } else { self.start_again(rows, *table)? }
             }
             Bucket::Dividing(mut rows, mut distributor) => {
                 let Some(batch) = rows.next()? else { return distributor.finish().map(|()| None) };

@@ -146,8 +146,10 @@ impl DistinctTable {
     }
 
     /// The rows that were pushed since the last drain, and the reservation that pays for them.
-    pub fn into_rows(self) -> (Vec<Batch>, Reservation) {
-        (self.rows, self.reservation)
+    pub fn into_rows(mut self) -> Result<(Vec<Batch>, Reservation)> {
+        let bytes = self.rows.iter().map(Batch::held_bytes).sum::<usize>();
+        self.reservation.require(bytes.min(self.reservation.size()))?;
+        Ok((self.rows, self.reservation))
     }
 }
 

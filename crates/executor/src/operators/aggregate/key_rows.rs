@@ -92,6 +92,8 @@ impl KeyRows {
                 }
             }
         }
+        collisions.sort_unstable();
+        collisions.dedup();
         for row in collisions {
             ids[row as usize] = self.find_exactly(keys, &given, row, hashes[row as usize])?;
         }
