@@ -140,6 +140,8 @@ pub enum Rule {
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
+    /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
+    LateMaterialization,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.

@@ -10,8 +10,8 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
-    Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator,
+    PartitionTopN, Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -91,6 +91,7 @@ model::formats! {
 
     enum Operator {
         0 => Scan(0 => scan: Scan),
+        #[since(V2)] 48 => Fetch(0 => fetch: Fetch),
         1 => SystemScan { 0 => scan: SystemScan, 1 => allowed: Allowed },
         2 => Values { 0 => columns: Vec<Column>, 1 => rows: Vec<Vec<Expr>> },
         3 => ClientData,
@@ -138,6 +139,13 @@ model::formats! {
         2 => columns: Vec<(Column, ScanColumn)>,
         3 => filters: Vec<Expr>,
         4 => runtime_filters: Vec<(RuntimeFilterId, Vec<ColumnId>)>,
+    }
+
+    struct Fetch {
+        0 => table: TableRef,
+        1 => alias: String,
+        2 => row_id: Column,
+        3 => columns: Vec<(Column, TableColumn)>,
     }
 
     struct PartitionTopN {

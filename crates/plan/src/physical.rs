@@ -6,7 +6,7 @@
 
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
-use model::catalog::Partitioning;
+use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
@@ -41,6 +41,7 @@ pub struct Node {
 #[derive(Clone, Debug)]
 pub enum Operator {
     Scan(Scan),
+    Fetch(Fetch),
     /// On the coordinator. It may leave out rows whose values are not `allowed`.
     SystemScan {
         scan: SystemScan,
@@ -164,6 +165,16 @@ pub struct Scan {
     /// Conjuncts, in the order in which to try them.
     pub filters: Vec<Expr>,
     pub runtime_filters: Vec<(RuntimeFilterId, Vec<ColumnId>)>,
+}
+
+/// Adds stored columns to rows that have a row id in their place, and keeps the rows' order. It runs on the segment whose
+/// scan made the id. A NULL id gets NULLs.
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    pub table: TableRef,
+    pub alias: String,
+    pub row_id: Column,
+    pub columns: Vec<(Column, TableColumn)>,
 }
 
 /// Drops some of the rows that cannot be among the first of their partition. It may let any row through.
@@ -318,6 +329,7 @@ impl Operator {
             Operator::Motion(motion) => motion.senders,
             Operator::With { sites, .. } if position == 0 => *sites,
             Operator::Scan(_)
+            | Operator::Fetch(_)
             | Operator::SystemScan { .. }
             | Operator::Values { .. }
             | Operator::ClientData

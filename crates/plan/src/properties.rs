@@ -70,7 +70,7 @@ impl Operator {
             | Operator::UnionAll { .. }
             | Operator::OnlyOn(_) => plain,
             Operator::SystemScan { .. } | Operator::ClientData => Properties { shares_state: true, ..plain },
-            Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } => {
+            Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } | Operator::Fetch(_) => {
                 Properties { keeps_order: true, ..plain }
             }
             Operator::Join(_) => Properties { flow: Flow::HashJoin, ..plain },

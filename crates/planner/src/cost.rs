@@ -67,6 +67,30 @@ pub fn scan(read: Volume) -> f64 {
     20e3 + read.rows * (0.2 + 0.15 * read.width)
 }
 
+/// The blocks of one site's share of a table.
+#[derive(Clone, Copy)]
+pub struct Blocks {
+    pub count: f64,
+    /// In each.
+    pub rows: f64,
+}
+
+/// Reading some `columns` of rows that lie scattered over a table. A block is read and checked whole, however few of its
+/// rows are wanted. If the rows come in an order of their own, it is read again for each chunk of them.
+pub fn fetch(wanted: Volume, columns: usize, blocks: Blocks, is_ordered: bool) -> f64 {
+    const CHUNK_ROWS: f64 = 128.0;
+    const READ: f64 = 1500.0;
+    let chunks = if is_ordered { (wanted.rows / CHUNK_ROWS).ceil() } else { 1.0 };
+    let count = blocks.count.max(1.0);
+    let visits = chunks * count * (1.0 - (-wanted.rows / chunks / count).exp());
+    visits * (READ * columns as f64 + 0.1 * blocks.rows * wanted.width) + 0.3 * wanted.bytes()
+}
+
+/// Carrying one more byte in each of so many rows that an operator holds, and of so many that it only copies.
+pub fn carry(held: f64, copied: f64) -> f64 {
+    held * (0.5 + SPILL_PER_BYTE) + 0.2 * copied
+}
+
 /// Evaluating an expression for one row. Whatever makes text or digits of no fixed scale is slow.
 pub fn expression(expr: &Expr) -> f64 {
     let own = match expr {

@@ -24,6 +24,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         Operator::Aggregate { keys, aggregates, .. } => [keys.clone(), firsts(aggregates)].concat(),
         Operator::Series { series, .. } => extended(series.columns()),
         Operator::Project(exprs) => extended(firsts(exprs)),
+        Operator::Fetch(fetch) => extended(firsts(&fetch.columns)),
         Operator::Window(window) => extended(firsts(&window.calls)),
         Operator::Join(join) => match join.kind {
             JoinKind::LeftSemi | JoinKind::LeftAnti => inputs[0].to_vec(),
@@ -47,6 +48,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
 pub fn read(operator: &Operator) -> ColumnSet {
     match operator {
         Operator::Series { series, .. } => columns_of(series.exprs()),
+        Operator::Fetch(fetch) => [fetch.row_id.id].into(),
         Operator::Filter(predicate) => predicate.columns(),
         Operator::Project(exprs) => columns_of(exprs.iter().map(|(_, expr)| expr)),
         Operator::Join(join) => {

@@ -62,6 +62,7 @@ impl Writer<'_> {
         let number = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
         match operator {
             Operator::Scan(scan) => self.scan(scan),
+            Operator::Fetch(fetch) => vec![("Columns", fetch.columns.len().to_string())],
             Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } => {
                 vec![("Files", files.len().to_string())]
             }
@@ -224,6 +225,8 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
     match operator {
         Operator::Scan(scan) if scan.alias == scan.table.name => format!("Scan on {}", scan.alias),
         Operator::Scan(scan) => format!("Scan on {} {}", scan.table.name, scan.alias),
+        Operator::Fetch(fetch) if fetch.alias == fetch.table.name => format!("Fetch from {}", fetch.alias),
+        Operator::Fetch(fetch) => format!("Fetch from {} {}", fetch.table.name, fetch.alias),
         Operator::SystemScan { scan, .. } => format!("System Scan on {}", scan.name),
         Operator::Values { rows, .. } if rows.len() == 1 => "Values (1 row)".to_owned(),
         Operator::Values { rows, .. } => format!("Values ({} rows)", rows.len()),

@@ -134,6 +134,7 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
         Operator::Filter(_) | Operator::Motion(_) | Operator::Series { .. } | Operator::Sort { limit: None, .. } => {
             passed_on()
         }
+        Operator::Fetch(_) => passed_on(),
         Operator::Aggregate { keys, .. } if keys.contains(&column) => passed_on(),
         Operator::Window(window) if window.partition_by.contains(&column.into()) => passed_on(),
         Operator::PartitionTopN(list) if list.partition_by.contains(&column.into()) => passed_on(),

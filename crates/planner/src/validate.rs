@@ -42,7 +42,7 @@ impl Validator {
     fn check_sites(&mut self, node: &Node, gang: Gang) -> Result<()> {
         let require = |holds: bool, claim: &str| require(holds, node, claim);
         match &node.operator {
-            Operator::Scan(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
+            Operator::Scan(_) | Operator::Fetch(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),

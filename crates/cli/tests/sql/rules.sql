@@ -270,6 +270,11 @@ SELECT id FROM dim ORDER BY name OFFSET 3;
 SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
 -- does not fire: partial_limit
 SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
+-- fires: late_materialization
+SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
+-- Every row survives.
+-- does not fire: late_materialization
+SELECT count(tag), sum(v), max(at), max(n) FROM (SELECT *, row_number() OVER (PARTITION BY d) AS n FROM fact) f;
 -- fires: partition_top_n
 SELECT id FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place <= 2;
 -- does not fire: partition_top_n

@@ -11,14 +11,15 @@ use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result, Rule, Value};
+use model::{Batch, Layout, Result, Rule, SqlError, Value};
 
 use super::filter::FilterState;
 use super::output::Output;
 use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
-use super::{Morsel, Origin, Scan};
+use super::{MORSEL_BLOCKS, Morsel, Origin, Scan};
+use crate::footer::Footer;
 use crate::zone::Verdict;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
@@ -120,6 +121,47 @@ impl ScanCursor {
             self.reservation.require(needed)?;
         }
         Ok(true)
+    }
+
+    /// Reads rows by their ids instead of scanning. The ids must ascend. It reads those that are in the same block as
+    /// the first, and looks at the rest only to read ahead.
+    pub fn fetch(&mut self, ids: &[i64]) -> Result<Batch> {
+        debug_assert!(ids.is_sorted_by(|a, b| a < b), "row ids ascend");
+        let file = (ids[0] >> 32) as usize;
+        let last = ids[ids.partition_point(|id| id >> 32 == ids[0] >> 32) - 1];
+        if self.scan.files.get(file).is_none_or(|file| last as u32 >= file.summary.rows) {
+            return Err(SqlError::internal("a row to be fetched is not in the table"));
+        }
+        let mut morsel = match self.morsel.take().filter(|morsel| morsel.file == file) {
+            Some(morsel) => morsel,
+            None => {
+                self.columns.iter_mut().for_each(|column| column.reader.forget());
+                let footer = Footer::load(&self.scan.files[file])?;
+                let stored = self.scan.stored_positions(&self.scan.files[file])?;
+                Morsel { file, footer, stored, deleted: None, blocks: Vec::new() }
+            }
+        };
+        let starts = &morsel.footer.block_starts;
+        let count_before = |block: usize| ids.partition_point(|&id| id < row_id(file, starts[block]));
+        morsel.blocks.clear();
+        let mut next = 0;
+        while morsel.blocks.len() < MORSEL_BLOCKS && ids.get(next).is_some_and(|&id| id <= last) {
+            let block = starts.partition_point(|&start| start <= ids[next] as u32) - 1;
+            morsel.blocks.push(block as u32);
+            next = count_before(block + 1);
+        }
+        let needed = self.bytes_needed(&morsel);
+        if needed > self.reservation.size() {
+            self.reservation.require(needed)?;
+        }
+        let block = morsel.blocks[0];
+        let ahead = Ahead { blocks: &morsel.blocks[1..], bytes: self.read_bytes() };
+        let place = Place { scan: &self.scan, morsel: &morsel, block, ahead };
+        let positions = ids[..count_before(block as usize + 1)].iter().map(|&id| id as u32 - place.first_row());
+        let selection = Selection::at(positions.collect(), place.rows());
+        let rows = place.decode(&mut self.columns, &self.scan.output, &selection);
+        self.morsel = Some(morsel);
+        rows
     }
 
     fn read_bytes(&self) -> usize {
@@ -237,7 +279,7 @@ impl Place<'_> {
                 state.constant.insert(constant).slice(0, rows)
             }
             Origin::RowId => {
-                let id = |row: u32| (*file as i64) << 32 | i64::from(self.first_row() + row);
+                let id = |row: u32| row_id(*file, self.first_row() + row);
                 Arc::new(match positions {
                     Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
                     None => Int64Array::from_iter_values((0..self.rows()).map(id)),
@@ -245,6 +287,10 @@ impl Place<'_> {
             }
         })
     }
+}
+
+fn row_id(file: usize, row: u32) -> i64 {
+    (file as i64) << 32 | i64::from(row)
 }
 
 /// At least `rows` of a value.

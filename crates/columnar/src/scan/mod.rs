@@ -312,6 +312,7 @@ fn rows_of(footer: &Footer, blocks: &[u32]) -> u64 {
 }
 
 /// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
+/// The cursor can instead [fetch](ScanCursor::fetch) rows by their ids.
 pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
     let columns = columns.iter().map(|column| (column.ty, ColumnOrigin::Stored(column.number, column.missing.clone())));
     Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())

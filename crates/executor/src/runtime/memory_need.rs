@@ -8,7 +8,7 @@ use plan::physical::{Gang, Node, Operator, Plan};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
-use crate::operators::{aggregate, join, partition_top_n, sort, window};
+use crate::operators::{aggregate, fetch, join, partition_top_n, sort, window};
 use crate::runtime::phases::{self, Sink};
 
 /// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
@@ -110,6 +110,10 @@ impl Sizer {
         match &node.operator {
             Operator::Scan(scan) => {
                 own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
+            }
+            Operator::Fetch(plan) => {
+                let buffers = for_columns(plan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES) / 2;
+                own = at_most(fetch::MOST_BYTES).with(MemoryNeed::exactly(buffers), usize::saturating_add);
             }
             Operator::Motion(motion) => {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };

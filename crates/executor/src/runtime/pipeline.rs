@@ -15,7 +15,7 @@ use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::operators::rowwise;
-use crate::operators::{aggregate, join, limit, load, motion, partition_top_n, series, write};
+use crate::operators::{aggregate, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
 use crate::runtime::recursive;
@@ -48,6 +48,16 @@ impl Run {
         let expected_workers = workers_for(node.estimated_rows / sites, width);
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
+            Operator::Fetch(plan) => {
+                let (_, tables) = self.local.segment()?;
+                let files = tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?;
+                let columns: Vec<_> = plan.columns.iter().map(|(_, stored)| stored.clone()).collect();
+                let worker = |rows| {
+                    let cursor = columnar::live_rows(files.clone(), &columns, &setup.memory)?;
+                    fetch::fetch(node, plan, cursor, setup.memory.reservation(), rows)
+                };
+                input(0)?.into_iter().map(worker).collect()
+            }
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
             Operator::ClientData => self.open_client_data(),

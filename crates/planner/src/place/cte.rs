@@ -84,8 +84,8 @@ impl Planner<'_> {
         Definition { cte, sites, columns, path }
     }
 
-    pub(super) fn after_definitions(self, body: Path) -> Path {
-        self.definitions.into_iter().rfold(body, |body, definition| definition.before(body))
+    pub(super) fn after_definitions(&mut self, body: Path) -> Path {
+        self.definitions.drain(..).rfold(body, |body, definition| definition.before(body))
     }
 
     pub(super) fn cte_scan(&self, cte: CteId, columns: Vec<(Column, ColumnId)>) -> Choices {

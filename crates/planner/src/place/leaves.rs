@@ -14,6 +14,7 @@ use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
 
 use super::Planner;
+use super::fetch::{ADDRESS_BYTES, Stored};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
@@ -46,6 +47,7 @@ impl Planner<'_> {
         let mut profile = self.stored_profile(&scan);
         let mut filters = predicate.into_conjuncts();
         let locus = self.stored_locus(&scan, &filters)?;
+        self.prepare_to_fetch(&scan, &filters, &mut profile);
 
         // Those that can fail go last and in the query's order, as an earlier one may be their guard.
         let rank = |filter: &Expr| {
@@ -74,6 +76,21 @@ impl Planner<'_> {
         let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { resident_row_ids, ..path }))
+    }
+
+    /// Offers a scan's columns for fetching late. Those that are already expected to be fetched weigh no more than
+    /// their address, unless the scan's own filters read them.
+    fn prepare_to_fetch(&mut self, scan: &Scan, filters: &[Expr], profile: &mut Profile) {
+        let widths = profile.columns.iter().map(|(id, column)| (*id, column.width)).collect();
+        let statistics = self.environment.statistics.get(&scan.table.id).map(|statistics| &**statistics);
+        self.consider_fetching(Stored::new(widths, profile.rows, statistics));
+        let tested = columns_of(filters);
+        let mut address = ADDRESS_BYTES;
+        for (_, column) in
+            profile.columns.iter_mut().filter(|(id, _)| self.deferred.contains(id) && !tested.contains(id))
+        {
+            column.width = std::mem::take(&mut address);
+        }
     }
 
     fn stored_profile(&self, scan: &Scan) -> Profile {

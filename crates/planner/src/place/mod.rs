@@ -9,6 +9,7 @@
 
 mod aggregate;
 mod cte;
+mod fetch;
 mod join_tree;
 mod leaves;
 mod motion;
@@ -23,7 +24,7 @@ use std::collections::HashMap;
 
 use expr::{Column, Expr};
 use model::catalog::Distribution;
-use model::{Result, Rules};
+use model::{Result, Rule, Rules};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
@@ -35,7 +36,7 @@ pub use motion::{Cluster, Move};
 use crate::estimate::Profile;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
-use crate::scalar::ids;
+use crate::scalar::{ColumnSet, ids};
 use crate::{Environment, cost, rewrite};
 
 pub struct Planner<'a> {
@@ -55,9 +56,19 @@ pub struct Planner<'a> {
     is_in_pieces: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
+    /// The columns that the client gets.
+    outputs: &'a [Column],
+    /// Whether columns may be [fetched late](fetch), and the scans for which that may pay.
+    may_fetch: bool,
+    wide_scans: Vec<fetch::Stored>,
+    /// The scanned columns that an earlier placement of this plan fetched late.
+    deferred: ColumnSet,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
+///
+/// If some columns turn out to be worth [fetching late](fetch), the rows are narrower than placement took them to be.
+/// So the plan is placed once more, without the weight of those columns.
 pub fn place(
     root: Logical,
     outputs: &[Column],
@@ -65,6 +76,32 @@ pub fn place(
     environment: &Environment,
     search_joins: JoinSearch,
 ) -> Result<Path> {
+    let drops_rows =
+        |node: &Logical| matches!(node, Logical::Limit { .. } | Logical::Window { .. } | Logical::Join { .. });
+    let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)
+        && rewrite::contains(&root, &drops_rows)
+        && !rewrite::contains(&root, &|node| matches!(node, Logical::Delete { .. }));
+    let mut place = |root, deferred| place_once(root, outputs, columns, environment, search_joins, deferred);
+    if !may_fetch {
+        return Ok(place(root, None)?.0);
+    }
+    let (first, deferred) = place(root.clone(), Some(ColumnSet::new()))?;
+    if deferred.is_empty() {
+        return Ok(first);
+    }
+    let (second, deferred_again) = place(root, Some(deferred.clone()))?;
+    Ok(if deferred.is_subset(&deferred_again) { second } else { first })
+}
+
+/// Returns the path, and the scanned columns that it fetches late. With `None` for `deferred`, it fetches none.
+fn place_once(
+    root: Logical,
+    outputs: &[Column],
+    columns: &mut Columns,
+    environment: &Environment,
+    search_joins: JoinSearch,
+    deferred: Option<ColumnSet>,
+) -> Result<(Path, ColumnSet)> {
     let touches_tables = rewrite::contains(&root, &|node| matches!(node, Logical::Scan(_)) || node.writes());
     let has_partial_copies = rewrite::contains(&root, &|node| {
         matches!(node, Logical::Delete { table, .. }
@@ -82,12 +119,18 @@ pub fn place(
         changing: Vec::new(),
         is_in_pieces: false,
         has_partial_copies,
+        outputs,
+        may_fetch: deferred.is_some(),
+        wide_scans: Vec::new(),
+        deferred: deferred.unwrap_or_default(),
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));
     let gathered = paths.into_iter().map(|path| planner.gather(path, Sites::Coordinator, width)).collect();
     let (_, body) = Choices::new(profile, gathered).into_best();
-    Ok(planner.after_definitions(body))
+    let mut path = planner.after_definitions(body);
+    let deferred = planner.add_fetches(&mut path);
+    Ok((path, deferred))
 }
 
 impl<'a> Planner<'a> {

@@ -1,0 +1,468 @@
+//! Late materialisation: columns that are only carried are fetched where few rows are left.
+//!
+//! A scan's rows go up a *chain* of operators that pass columns on without looking at them: filters, joins, windows,
+//! sorts, limits and motions. At each step of the chain, the columns that nothing has read so far could be left out of
+//! the scan and read by a [`Fetch`] above that step, for which the scan outputs a row id instead. The step that saves
+//! most is chosen, if it saves clearly.
+//!
+//! A row id means something only on the segment that scanned it. If the rows have moved since, they are sent back there:
+//!
+//! ```text
+//! Gather, merging on t         The rows return to where the plan had them, in the order that they had.
+//!   Fetch
+//!     Sort by t                Rows that have no order are sorted by row id, so that each block is read once.
+//!       Explicit Motion
+//!         Limit
+//!           Gather, merging on t
+//!             Sort by t
+//!               Scan of t, the row id and the segment's id
+//! ```
+//!
+//! Invariant: whatever is above a fetch gets the same rows in the same order, and on the same sites unless its next
+//! step is to move them anyway.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use expr::{Column, ColumnId, Expr, SortKey};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::catalog::TableColumn;
+use model::statistics::TableStatistics;
+use model::{MotionId, Rule, Type, Value};
+use plan::logical::ScanColumn;
+use plan::physical::{Fetch, Gang, JoinKind, Motion, Operator, Routing, Scan};
+
+use super::{Move, Planner};
+use crate::cost::{self, Blocks, Volume};
+use crate::dataflow;
+use crate::locus::Sites;
+use crate::path::Path;
+use crate::scalar::{ColumnSet, ids};
+
+/// A row id and a segment's id.
+pub const ADDRESS_BYTES: f64 = 12.0;
+/// Estimates of rows are often wrong, so a fetch must be expected to save this many times its cost.
+const LEAST_GAIN: f64 = 2.0;
+/// A saving of fewer nanoseconds does not pay for planning twice.
+const LEAST_SAVING: f64 = 300e3;
+
+/// What the costs of fetching from one table depend on.
+pub struct Stored {
+    /// The width of each scanned column.
+    widths: HashMap<ColumnId, f64>,
+    /// All the rows of the table, or of one copy.
+    rows: f64,
+    block_rows: f64,
+}
+
+impl Stored {
+    pub(super) fn new(widths: HashMap<ColumnId, f64>, rows: f64, statistics: Option<&TableStatistics>) -> Self {
+        let row_bytes: f64 = statistics.iter().flat_map(|table| table.columns.values()).map(|it| it.width).sum();
+        Self { widths, rows, block_rows: (BATCH_BYTES as f64 / row_bytes).clamp(1.0, BATCH_ROWS as f64) }
+    }
+}
+
+/// One operator on the way from the root to a scan.
+#[derive(Clone)]
+struct Step<'p> {
+    path: &'p Path,
+    /// Its position among the inputs of the step above.
+    position: usize,
+    gang: Gang,
+    /// The columns that something above reads.
+    wanted: Rc<ColumnSet>,
+    /// The columns that a join above reads. They stay in the scan, where its run-time filters test them.
+    joined: Rc<ColumnSet>,
+    /// Whether its rows will be moved before anything depends on where they are.
+    is_free_to_move: bool,
+}
+
+/// A stored column that nothing has read so far, under one of the names that projections have given it.
+#[derive(Clone)]
+struct Carried {
+    name: Column,
+    /// The name that the scan gave it.
+    scanned: ColumnId,
+    stored: TableColumn,
+}
+
+/// A place for a fetch.
+struct Spot {
+    /// The step above which it goes.
+    depth: usize,
+    carried: Vec<Carried>,
+    /// Those of `carried` that it reads.
+    fetched: Vec<Carried>,
+    has_moved: bool,
+    is_null_extended: bool,
+    /// The cost of reading the rows' blocks.
+    fetch_cost: f64,
+    /// The cost of carrying the columns from the fetch to wherever they are used.
+    onward_cost: f64,
+    saving: f64,
+}
+
+impl Planner<'_> {
+    /// Adds a fetch for each scan that gains by one. Returns the scanned columns that are now fetched.
+    pub(super) fn add_fetches(&mut self, root: &mut Path) -> ColumnSet {
+        let mut deferred = ColumnSet::new();
+        for scan in std::mem::take(&mut self.wide_scans) {
+            let top = Step {
+                path: root,
+                position: 0,
+                gang: Gang::Coordinator,
+                wanted: Rc::new(ids(self.outputs)),
+                joined: Rc::default(),
+                is_free_to_move: false,
+            };
+            let Some(steps) = way_to(root, &scan).map(|way| steps_along(top, &way)) else { continue };
+            let Some(spot) = self.best_spot(&steps, &scan) else { continue };
+            deferred.extend(spot.fetched.iter().map(|column| column.scanned));
+            *root = self.with_fetch(&steps, &spot);
+        }
+        deferred
+    }
+
+    /// Notes a scan as one whose columns may be worth fetching late.
+    pub(super) fn consider_fetching(&mut self, stored: Stored) {
+        let width: f64 = stored.widths.values().sum();
+        let is_large = stored.rows * self.cluster.share(Sites::Spread) * (width - 2.0 * ADDRESS_BYTES) > LEAST_SAVING;
+        if self.may_fetch && (is_large || self.forced_fetch().is_some()) {
+            self.wide_scans.push(stored);
+        }
+    }
+
+    /// Tests have some statements fetch at an arbitrary step, whatever that costs. This number picks the step.
+    fn forced_fetch(&self) -> Option<usize> {
+        let seed = self.environment.options.exaggeration as usize;
+        (seed % 3 == 1).then_some(seed / 3)
+    }
+
+    fn best_spot(&self, steps: &[Step], stored: &Stored) -> Option<Spot> {
+        let mut spots = self.spots(steps, stored);
+        match self.forced_fetch() {
+            Some(seed) => (!spots.is_empty()).then(|| spots.swap_remove(seed % spots.len())),
+            None => spots.into_iter().filter(|spot| spot.saving > 0.0).max_by(|a, b| a.saving.total_cmp(&b.saving)),
+        }
+    }
+
+    /// Goes up the chain from the scan, which is the last step, and lists where a fetch could be.
+    fn spots(&self, steps: &[Step], stored: &Stored) -> Vec<Spot> {
+        let leaf = &steps[steps.len() - 1];
+        let mut carried = stored_columns(scan_of(leaf));
+        carried.retain(|column| !leaf.joined.contains(&column.name.id));
+        let blocks = Blocks { count: self.share_of(leaf) * stored.rows / stored.block_rows, rows: stored.block_rows };
+        let mut scanned_rows = leaf.path.rows * self.share_of(leaf);
+        // The cost of carrying one byte of each row as far as the current step.
+        let mut byte_cost = 0.0;
+        let mut most_rows = None;
+        let mut has_moved = false;
+        let mut has_stopped = false;
+        let mut is_null_extended = false;
+        let mut spots = Vec::new();
+        for depth in (0..steps.len() - 1).rev() {
+            let step = &steps[depth];
+            let below = &steps[depth + 1];
+            if !carry_through(step, &mut carried) {
+                break;
+            }
+            let operator = &step.path.operator;
+            has_moved |= matches!(operator, Operator::Motion(_));
+            has_stopped |= is_stopped_by(operator, below.position);
+            is_null_extended |= is_null_extended_by(operator, below.position);
+            most_rows = most_rows_of(operator, most_rows, self.cluster.grid.size(step.gang).into());
+            let reaching = share_that_reaches(step, below, has_stopped);
+            scanned_rows *= reaching;
+            byte_cost = (byte_cost + self.byte_cost(step, below)) * reaching;
+
+            let mut fetched = carried.clone();
+            fetched.retain(|column| step.wanted.contains(&column.name.id));
+            let is_ordered = !step.path.order.is_empty();
+            // Ordered rows are fetched from all over the table, which is ruinous if they turn out to be many.
+            let rows = if is_ordered { most_rows } else { Some(step.path.rows) };
+            let Some(rows) = rows.filter(|_| !fetched.is_empty() && (!has_moved || can_return(step))) else { continue };
+
+            let width: f64 = fetched.iter().map(|column| stored.widths[&column.scanned]).sum();
+            let share = if has_moved { self.share_of(leaf) } else { self.share_of(step) };
+            let volume = Volume { rows: (rows * share).max(1.0), width };
+            let fetch_cost = cost::fetch(volume, fetched.len(), blocks, is_ordered);
+            let mut late = fetch_cost + cost::sort(Volume { width: ADDRESS_BYTES, ..volume });
+            if has_moved {
+                late += self.cost_of_returning(step, Volume { rows, width });
+            }
+            let early = cost::fetch(Volume { rows: scanned_rows, width }, fetched.len(), blocks, false)
+                + byte_cost * (width - ADDRESS_BYTES);
+            let is_clear = early > LEAST_GAIN * late && early - late > LEAST_SAVING;
+            let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
+            spots.push(Spot {
+                depth,
+                carried: carried.clone(),
+                fetched,
+                has_moved,
+                is_null_extended,
+                fetch_cost,
+                onward_cost: onward * width,
+                saving: if is_clear { early - late } else { 0.0 },
+            });
+        }
+        spots
+    }
+
+    fn share_of(&self, step: &Step) -> f64 {
+        self.cluster.share(step.path.locus.sites)
+    }
+
+    /// What a step costs for each further byte in the rows of its input `below`.
+    fn byte_cost(&self, step: &Step, below: &Step) -> f64 {
+        let input = below.path.rows * self.share_of(below);
+        let output = step.path.rows * self.share_of(step);
+        let (held, copied) = match &step.path.operator {
+            Operator::Motion(_) => (0.0, 5.0 * input + 2.5 * output),
+            // A top-N keeps a row until later ones displace it.
+            Operator::Sort { limit: Some(_), .. } => (input.min(4.0 * output), 0.0),
+            Operator::Sort { .. } | Operator::Window(_) => (input, 0.0),
+            Operator::Join(_) if below.position == 1 => (input, output),
+            Operator::Join(_) | Operator::Filter(_) | Operator::PartitionTopN(_) | Operator::Series { .. } => {
+                (0.0, output)
+            }
+            _ => (0.0, 0.0),
+        };
+        cost::carry(held, copied)
+    }
+
+    /// The cost of sending addresses to their segments, and of gathering the rows again unless they are free to stay.
+    fn cost_of_returning(&self, step: &Step, rows: Volume) -> f64 {
+        let from = step.path.locus.sites;
+        let addresses = Volume { width: ADDRESS_BYTES, ..rows };
+        let out = self.cluster.motion_cost(from, Move::Redistribute, addresses, self.cluster.share(Sites::Spread), 0.0);
+        let back = self.cluster.motion_cost(Sites::Spread, Move::Gather, rows, 1.0, 0.0);
+        if step.gang == Gang::All { out } else { out + back }
+    }
+
+    /// Rebuilds the steps from the scan up, with a fetch at this spot.
+    fn with_fetch(&mut self, steps: &[Step], spot: &Spot) -> Path {
+        let leaf = &steps[steps.len() - 1];
+        let mut scan = scan_of(leaf).clone();
+        let row_id = self.columns.add("row_id", Type::Int8);
+        let segment_id = self.columns.add("gp_segment_id", Type::Int4);
+        scan.columns.extend([(row_id, ScanColumn::RowId), (segment_id, ScanColumn::SegmentId)]);
+        let columns = spot.fetched.iter().map(|column| (column.name, column.stored.clone())).collect();
+        let fetch = Fetch { table: scan.table.clone(), alias: scan.alias.clone(), row_id, columns };
+
+        let deferred: ColumnSet = spot.fetched.iter().map(|column| column.scanned).collect();
+        let names = spot.carried.iter().filter(|column| deferred.contains(&column.scanned));
+        let names: ColumnSet = names.map(|column| column.name.id).collect();
+        let narrow = |mut path: Path| {
+            path.columns.retain(|column| !names.contains(&column.id));
+            path.columns.extend([row_id, segment_id]);
+            if let Operator::Project(exprs) = &mut path.operator {
+                exprs.retain(|(column, _)| !names.contains(&column.id));
+            }
+            path
+        };
+        let mut path = narrow(Path { operator: Operator::Scan(scan), ..leaf.path.clone() });
+        for pair in steps[spot.depth..].windows(2).rev() {
+            path = narrow(with_input(pair[0].path, pair[1].position, path));
+        }
+        path = self.fetch(path, fetch, spot, segment_id, [leaf.gang, steps[spot.depth].gang]);
+        for pair in steps[..=spot.depth].windows(2).rev() {
+            path = with_input(pair[0].path, pair[1].position, path);
+        }
+        path
+    }
+
+    /// Takes rows from the gang `here` to the gang `home` that scanned them, fetches their columns, and brings them back.
+    fn fetch(
+        &mut self,
+        mut path: Path,
+        fetch: Fetch,
+        spot: &Spot,
+        segment_id: Column,
+        [home, here]: [Gang; 2],
+    ) -> Path {
+        let order = path.order.clone();
+        let locus = path.locus;
+        let rows = path.rows;
+        let is_away = spot.has_moved && (home == Gang::All || home != here);
+        let home = if here == Gang::All { Gang::All } else { home };
+        let move_rows = |path: Path, senders: Gang, routing: Routing, locus| {
+            let addresses = Volume { rows: rows / f64::from(self.cluster.grid.size(senders)), width: ADDRESS_BYTES };
+            let motion = Operator::Motion(Motion { id: MotionId::default(), senders, routing });
+            Path::new(motion, vec![Rc::new(path)], locus, rows, cost::motion(addresses, addresses, 1.0))
+        };
+        if let (true, Gang::One(segment)) = (is_away, home) {
+            path = move_rows(path, here, Routing::Gather { merge: Vec::new() }, Sites::One(segment).into());
+        } else if is_away {
+            let mut target = segment_id;
+            if spot.is_null_extended {
+                // Any segment can give NULLs for a row that has no address.
+                let anywhere = Expr::Literal(Value::Int(self.environment.any_segment.0.into()), Type::Int4);
+                target = self.columns.add_like(segment_id);
+                let computed = vec![(target, Expr::Coalesce(vec![segment_id.into(), anywhere]))];
+                path = path.then(Operator::Project(computed), rows, 0.0);
+            }
+            path = move_rows(path, here, Routing::Explicit(target), Sites::Spread.into());
+        }
+        if is_away || order.is_empty() {
+            let by_address = SortKey { expr: fetch.row_id.into(), descending: false, nulls_first: false };
+            let keys = if order.is_empty() { vec![by_address] } else { order.clone() };
+            let cost = cost::sort(self.volume(&path, ADDRESS_BYTES));
+            path = path.then(Operator::Sort { keys, limit: None }, rows, cost);
+        }
+        let cost = spot.fetch_cost + spot.onward_cost;
+        path = path.then(Operator::Fetch(fetch), rows, cost).made_by(Rule::LateMaterialization);
+        if is_away && here != Gang::All {
+            path = move_rows(path, home, Routing::Gather { merge: order.clone() }, locus);
+        }
+        Path { order, ..path }
+    }
+}
+
+/// The positions of the inputs that lead to a scan. None lead into a recursion, where no motion may be added.
+fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
+    match &path.operator {
+        Operator::Scan(own) => {
+            own.columns.iter().any(|(column, _)| scan.widths.contains_key(&column.id)).then(Vec::new)
+        }
+        Operator::Recursive { .. } => None,
+        _ => path.inputs.iter().enumerate().find_map(|(position, input)| {
+            let mut way = way_to(input, scan)?;
+            way.insert(0, position);
+            Some(way)
+        }),
+    }
+}
+
+fn steps_along<'p>(top: Step<'p>, way: &[usize]) -> Vec<Step<'p>> {
+    let mut steps = vec![top];
+    for &position in way {
+        let above = &steps[steps.len() - 1];
+        let operator = &above.path.operator;
+        let path = &*above.path.inputs[position];
+        let read = dataflow::read(operator);
+        let wanted = match above.path.input_columns.get(position) {
+            Some(columns) => ids(columns),
+            None => &*above.wanted | &read,
+        };
+        let is_free_to_move = match operator {
+            Operator::Motion(_) => true,
+            Operator::Filter(_)
+            | Operator::Project(_)
+            | Operator::Sort { .. }
+            | Operator::Aggregate { partial: true, .. } => above.is_free_to_move,
+            _ => false,
+        };
+        steps.push(Step {
+            path,
+            position,
+            gang: operator.input_gang(position, above.gang),
+            wanted: Rc::new(wanted),
+            joined: if let Operator::Join(_) = operator {
+                Rc::new(&*above.joined | &read)
+            } else {
+                above.joined.clone()
+            },
+            is_free_to_move,
+        });
+    }
+    steps
+}
+
+fn scan_of<'p>(leaf: &Step<'p>) -> &'p Scan {
+    let Operator::Scan(scan) = &leaf.path.operator else { unreachable!("the last step is a scan") };
+    scan
+}
+
+fn stored_columns(scan: &Scan) -> Vec<Carried> {
+    let carried = |(name, source): &(Column, ScanColumn)| match source {
+        ScanColumn::Stored(stored) => Some(Carried { name: *name, scanned: name.id, stored: stored.clone() }),
+        ScanColumn::SegmentId | ScanColumn::RowId => None,
+    };
+    scan.columns.iter().filter_map(carried).collect()
+}
+
+/// Keeps the columns that a step passes on without reading them, and returns whether there are any.
+fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
+    let operator = &step.path.operator;
+    let mut read = ColumnSet::new();
+    match operator {
+        Operator::Project(exprs) => {
+            for (name, expr) in exprs {
+                match carried.iter().find(|column| expr.as_column() == Some(column.name) && name.ty == column.name.ty) {
+                    Some(renamed) => carried.push(Carried { name: *name, ..renamed.clone() }),
+                    None => read.extend(expr.columns()),
+                }
+            }
+        }
+        Operator::Filter(_)
+        | Operator::Join(_)
+        | Operator::Window(_)
+        | Operator::PartitionTopN(_)
+        | Operator::Sort { .. }
+        | Operator::Limit { .. }
+        | Operator::Series { .. }
+        | Operator::Motion(_)
+        | Operator::Fetch(_) => read = dataflow::read(operator),
+        _ => return false,
+    }
+    // A semi join or an anti join outputs the columns of only one side.
+    let offered = ids(&step.path.columns);
+    let is_lost = |column: &&Carried| {
+        read.contains(&column.name.id) || step.joined.contains(&column.name.id) || !offered.contains(&column.name.id)
+    };
+    let lost: ColumnSet = carried.iter().filter(is_lost).map(|column| column.scanned).collect();
+    carried.retain(|column| !lost.contains(&column.scanned));
+    !carried.is_empty()
+}
+
+/// Whether an operator reads all of this input before it outputs anything.
+fn is_stopped_by(operator: &Operator, input: usize) -> bool {
+    match operator.properties().flow {
+        plan::Flow::Streaming => false,
+        plan::Flow::HashJoin => input == 1,
+        _ => true,
+    }
+}
+
+fn is_null_extended_by(operator: &Operator, input: usize) -> bool {
+    let Operator::Join(join) = operator else { return false };
+    matches!((&join.kind, input), (JoinKind::Full, _) | (JoinKind::Left | JoinKind::Single, 1) | (JoinKind::Right, 0))
+}
+
+/// The most rows that an operator can output on all of its `sites`, if a limit says so.
+fn most_rows_of(operator: &Operator, input: Option<f64>, sites: f64) -> Option<f64> {
+    match operator {
+        Operator::Sort { limit: Some(limit), .. } | Operator::Limit { limit: Some(limit), .. } => {
+            Some((*limit as f64 * sites).min(input.unwrap_or(f64::MAX)))
+        }
+        Operator::Join(_) | Operator::Series { .. } => None,
+        _ => input,
+    }
+}
+
+/// The share of the rows that the scan is estimated to output, which it will still output beneath this step. Run-time
+/// filters drop the rest in the scan, and so does a limit that ends it early.
+fn share_that_reaches(step: &Step, below: &Step, has_stopped: bool) -> f64 {
+    let needed = match &step.path.operator {
+        Operator::Join(join) if below.position == 0 && !join.runtime_filters.is_empty() => step.path.rows,
+        Operator::Limit { offset, limit: Some(limit) } if !has_stopped => offset.saturating_add(*limit) as f64,
+        _ => return 1.0,
+    };
+    (needed / below.path.rows).min(1.0)
+}
+
+/// Whether a step's rows may be sent to the segments that scanned them.
+fn can_return(step: &Step) -> bool {
+    match step.gang {
+        Gang::Coordinator | Gang::One(_) => true,
+        Gang::All => step.is_free_to_move && step.path.locus.sites == Sites::Spread,
+        Gang::Hubs => false,
+    }
+}
+
+fn with_input(path: &Path, position: usize, input: Path) -> Path {
+    let mut path = path.clone();
+    path.cost += input.cost - path.inputs[position].cost;
+    path.inputs[position] = Rc::new(input);
+    path
+}
