@@ -154,6 +154,10 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
+    /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
+    TopNPruning,
+    /// Takes counts, minima and maxima from the zones of the files and blocks that know them.
+    MetadataAggregation,
     /// Tests all the bounds on an integer, date or timestamp column in one pass.
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.

@@ -299,6 +299,16 @@ SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDIN
 SELECT count(*) FROM long WHERE id < 100;
 -- does not fire: zone_map_pruning
 SELECT count(*) FROM long WHERE g = 1;
+-- fires: top_n_pruning
+SELECT id FROM fact WHERE d > 3 ORDER BY at DESC, id LIMIT 5;
+-- The filter could fail on a row that would be skipped.
+-- does not fire: top_n_pruning
+SELECT id FROM fact WHERE 1000 / (d + 1) > 3 ORDER BY at DESC, id LIMIT 5;
+-- fires: metadata_aggregation
+SELECT count(*), count(sparse), min(at), max(amount) FROM fact WHERE id > 20;
+-- The zone of a text has only its first bytes.
+-- does not fire: metadata_aggregation
+SELECT count(*), max(tag) FROM fact;
 -- fires: range_filter_fusion
 SELECT count(*) FROM fact WHERE k BETWEEN 100 AND 200;
 -- does not fire: range_filter_fusion

@@ -197,7 +197,17 @@ impl ScanCursor {
             scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
         }
 
+        let top_n = scan.top_n.get();
+        if top_n.is_some_and(|top_n| top_n.rules_out(place.zone(top_n.column)))
+            && scan.rules.try_fire(Rule::TopNPruning)
+        {
+            return Ok(None);
+        }
         let mut selection = Selection::live(place.first_row(), place.rows(), morsel.deleted.as_deref());
+        if scan.add_to_totals(&morsel.stored, place.rows(), selection.count() as u64, |column| place.file_zone(column))
+        {
+            return Ok(None);
+        }
         if let Some(range) = self.range.as_ref().filter(|range| !range.has_all_of(place.zone(range.column))) {
             selection.keep(range.select(place.decode(&mut self.columns, &[range.column], &selection)?.column(0)));
         }
@@ -223,6 +233,14 @@ impl ScanCursor {
             state.record(filter, before, selection.count());
         }
         selection.narrow();
+        if let Some(top_n) = top_n.filter(|_| selection.count() > 0) {
+            let before = selection.count();
+            selection.keep(top_n.select(place.decode(&mut self.columns, &[top_n.column], &selection)?.column(0)));
+            selection.narrow();
+            if selection.count() < before {
+                scan.rules.record(Rule::TopNPruning);
+            }
+        }
         let piece = (selection.count() > 0).then(|| place.decode(&mut self.columns, &scan.output, &selection));
         for column in &mut self.columns {
             column.whole = None;
@@ -242,8 +260,11 @@ impl Place<'_> {
     }
 
     fn zone(&self, column: usize) -> crate::zone::Zone {
-        let file_zone = |position: usize| self.morsel.footer.columns[position].blocks[self.block as usize].zone;
-        self.scan.zone(&self.morsel.stored, column, self.rows(), file_zone)
+        self.scan.zone(&self.morsel.stored, column, self.rows(), |position| self.file_zone(position))
+    }
+
+    fn file_zone(&self, position: usize) -> crate::zone::Zone {
+        self.morsel.footer.columns[position].blocks[self.block as usize].zone
     }
 
     /// Some of the scan's columns, at the selection's positions if it has them and otherwise whole.

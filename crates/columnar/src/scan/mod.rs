@@ -3,6 +3,8 @@
 //! Zones rule out whole files and then blocks ([`prune`]). The blocks that are left are handed to the workers'
 //! cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
 //! the other columns only at the rows that pass. Or else each cursor reads one of the [`ranges`] of a column.
+//!
+//! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 
 mod cursor;
 mod filter;
@@ -11,10 +13,12 @@ mod prune;
 mod ranges;
 mod reader;
 mod selection;
+mod top_n;
+mod totals;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use expr::{Column, ColumnId, Context};
 use memory::{Account, Reservation};
@@ -28,6 +32,7 @@ pub use cursor::ScanCursor;
 use filter::Filter;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
+pub use totals::Total;
 
 use crate::file::ColumnSummary;
 use crate::footer::Footer;
@@ -63,6 +68,8 @@ pub struct Scan {
     /// Not under the queue's lock, which may be held while a disk is read.
     rows_unread: AtomicU64,
     last_deletes: Mutex<Option<LoadedDeletes>>,
+    top_n: OnceLock<top_n::TopN>,
+    totals: OnceLock<totals::Totals>,
 }
 
 /// The deleted rows of one file, so that they are not loaded again for each of its morsels.
@@ -99,6 +106,8 @@ struct QueuedFile {
     /// The blocks that zones did not rule out and no cursor has taken, once the footer has been looked at.
     blocks: Option<VecDeque<u32>>,
     rows: u64,
+    /// Under a [`top_n`], how early its best row may come.
+    best_rank: i64,
 }
 
 /// Some blocks of one file.
@@ -130,6 +139,8 @@ impl Scan {
             queue: Mutex::default(),
             rows_unread: AtomicU64::new(0),
             last_deletes: Mutex::default(),
+            top_n: OnceLock::new(),
+            totals: OnceLock::new(),
         };
         scan.start()
     }
@@ -140,9 +151,21 @@ impl Scan {
         memory: &Account,
     ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        let (filters, rules, queue, rows_unread, last_deletes) = Default::default();
-        Scan { files, columns, output, filters, rules, memory: memory.clone(), queue, rows_unread, last_deletes }
-            .start()
+        let (filters, rules, queue, rows_unread, last_deletes, top_n, totals) = Default::default();
+        Scan {
+            files,
+            columns,
+            output,
+            filters,
+            rules,
+            memory: memory.clone(),
+            queue,
+            rows_unread,
+            last_deletes,
+            top_n,
+            totals,
+        }
+        .start()
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
@@ -158,7 +181,7 @@ impl Scan {
     }
 
     fn prune(&self, position: usize, file: &VisibleFile) -> Result<Option<QueuedFile>> {
-        let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into() };
+        let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into(), best_rank: i64::MIN };
         if self.filters.is_empty() {
             return Ok(Some(queued));
         }
@@ -196,6 +219,10 @@ impl Scan {
     fn take_morsel(&self) -> Result<Option<Morsel>> {
         // Whoever waits for this lock while a footer is read would have had to read the same one.
         let queue = &mut *self.queue.lock();
+        if queue.files.front().is_some_and(|queued| self.is_past_bound(queued)) {
+            queue.files.clear();
+            self.give_up(queue, queue.rows);
+        }
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
         let footer = Footer::load(file)?;
@@ -220,6 +247,12 @@ impl Scan {
         Ok(Some(morsel))
     }
 
+    /// Notes that so many of the queue's rows will not be read after all.
+    fn give_up(&self, queue: &mut Queue, rows: u64) {
+        queue.rows -= rows;
+        self.rows_unread.fetch_sub(rows, Relaxed);
+    }
+
     fn deleted_in(&self, file: usize) -> Result<Option<Arc<RoaringBitmap>>> {
         let deleted = &self.files[file].deleted;
         if deleted.settled.is_none() {
@@ -242,7 +275,8 @@ impl Scan {
 
     fn choose_blocks(&self, queued: &mut QueuedFile, footer: &Footer, stored: &[Option<usize>]) {
         if queued.blocks.is_none() {
-            let blocks = self.possible_blocks(footer, stored);
+            let mut blocks = self.possible_blocks(footer, stored);
+            self.order_by_promise(&mut blocks, footer, stored);
             queued.rows = rows_of(footer, &blocks);
             queued.blocks = Some(blocks.into());
         }

@@ -15,3 +15,4 @@ pub mod progress;
 mod recursive;
 mod reencode;
 mod run;
+mod scan_hints;

@@ -95,7 +95,7 @@ impl Run {
                 let workers = input(0)?;
                 let setup = self.local.setup(node, workers.len());
                 let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
-                workers.into_iter().map(partial).collect()
+                self.with_scan_totals(node, workers.into_iter().map(partial).collect::<Result<_>>()?)
             }
             Operator::PartitionTopN(plan) => {
                 let workers = input(0)?;

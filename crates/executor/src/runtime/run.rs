@@ -111,6 +111,9 @@ impl Run {
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if self.local.grid.contains(phase.gang, self.local.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;
+                    if let Sink::Breaker(node, BreakerKind::Sort) = phase.sink {
+                        self.bound_scan_beneath(node)?;
+                    }
                     try_join(feeders, self.fill(&phase, workers, width)).await?;
                 } else {
                     feeders.await?;

@@ -1,0 +1,87 @@
+//! Tells a scan how little the operator above it needs, so that it can decide more from zones and read less.
+//!
+//! A top-N needs only the first rows, and an aggregate of counts, minima and maxima needs only their totals. Each segment
+//! decides this alone, after it has opened the scan and before any worker has read from it.
+
+use std::sync::Arc;
+
+use columnar::Total;
+use expr::{Aggregate, AggregateFunction, Column};
+use futures::StreamExt;
+use model::{Batch, Layout, Result, Rule};
+use plan::physical::{Node, Operator};
+
+use crate::rowset::columns::position;
+use crate::runtime::run::Run;
+use crate::stream::Rows;
+
+impl Run {
+    /// If `sort` keeps only the first rows of a scan, by one of its columns, tells the scan so.
+    pub fn bound_scan_beneath(&self, sort: &Node) -> Result<()> {
+        let Operator::Sort { keys, limit: Some(limit) } = &sort.operator else { return Ok(()) };
+        let Some(key) = keys.first().filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning)) else {
+            return Ok(());
+        };
+        let Some((scan, output)) = key.expr.as_column().and_then(|column| scanned(&sort.inputs[0], column)) else {
+            return Ok(());
+        };
+        let Some(scan) = self.opened_scan(scan) else { return Ok(()) };
+        scan.keep_first(*limit, output, key.descending, key.nulls_first)
+    }
+
+    /// Takes the workers of a partial aggregate. If a scan's zones can answer it, each worker ends with one more row:
+    /// the totals of the rows that the scan left out.
+    pub fn with_scan_totals(&self, node: &Node, workers: Vec<Rows>) -> Result<Vec<Rows>> {
+        let Operator::Aggregate { keys, aggregates, partial: true } = &node.operator else { return Ok(workers) };
+        let total = |output: &Column| {
+            let (_, aggregate) = aggregates.iter().find(|(column, _)| column == output)?;
+            total_of(aggregate, &node.inputs[0])
+        };
+        let is_allowed = keys.is_empty()
+            && aggregates.len() == node.columns.len()
+            && self.local.context.rules.is_enabled(Rule::MetadataAggregation);
+        let totals = node.columns.iter().map(total).collect::<Option<Vec<_>>>().filter(|_| is_allowed);
+        let Some((totals, scan)) = totals.zip(self.opened_scan(&node.inputs[0])) else { return Ok(workers) };
+        scan.keep_totals(totals)?;
+        let layouts: Arc<[Layout]> = node.columns.iter().map(|column| column.ty.layout()).collect();
+        let worker = |rows: Rows| {
+            let scan = scan.clone();
+            let layouts = layouts.clone();
+            let totals = async move { Ok(Batch::from_rows(&layouts, &[scan.take_totals()])) };
+            rows.chain(futures::stream::once(totals)).boxed()
+        };
+        Ok(workers.into_iter().map(worker).collect())
+    }
+
+    fn opened_scan(&self, node: &Node) -> Option<Arc<columnar::Scan>> {
+        self.scans.lock().get(&node.id)?.0.upgrade()
+    }
+}
+
+/// The scan from which a node has this column, and its position there, if nothing on the way would miss a row.
+fn scanned(node: &Node, column: Column) -> Option<(&Node, usize)> {
+    match &node.operator {
+        Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
+        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| !expr.can_fail() && !expr.is_volatile()) => {
+            let made = exprs.iter().find(|(made, _)| made.id == column.id);
+            scanned(&node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
+        }
+        _ => None,
+    }
+}
+
+fn total_of(aggregate: &Aggregate, input: &Node) -> Option<Total> {
+    if aggregate.distinct || aggregate.filter.is_some() {
+        return None;
+    }
+    let [argument] = aggregate.args.as_slice() else {
+        return (aggregate.function == AggregateFunction::Count && aggregate.args.is_empty()).then_some(Total::Rows);
+    };
+    let output = position(argument.as_column()?.id, &input.column_ids()).ok()?;
+    match aggregate.function {
+        AggregateFunction::Count => Some(Total::Count(output)),
+        AggregateFunction::Min if aggregate.ty == argument.ty() => Some(Total::Min(output)),
+        AggregateFunction::Max if aggregate.ty == argument.ty() => Some(Total::Max(output)),
+        _ => None,
+    }
+}
