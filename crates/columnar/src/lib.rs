@@ -36,6 +36,6 @@ mod zone;
 pub use deleted::{Deleted, SettledDeletes};
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{KeyFilter, KeyFilterBuilder, composite_key};
-pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, Total, live_rows, live_rows_as_written};
+pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, TopN, Total, live_rows, live_rows_as_written};
 pub use sketch::Sketch;
 pub use writer::FileWriter;

@@ -32,6 +32,7 @@ pub use cursor::ScanCursor;
 use filter::Filter;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
+pub use top_n::TopN;
 pub use totals::Total;
 
 use crate::file::ColumnSummary;
@@ -68,7 +69,7 @@ pub struct Scan {
     /// Not under the queue's lock, which may be held while a disk is read.
     rows_unread: AtomicU64,
     last_deletes: Mutex<Option<LoadedDeletes>>,
-    top_n: OnceLock<top_n::TopN>,
+    top_n: OnceLock<Arc<TopN>>,
     totals: OnceLock<totals::Totals>,
 }
 

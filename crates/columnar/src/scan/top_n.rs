@@ -1,11 +1,12 @@
 //! Lets a scan beneath a top-N skip the rows that cannot be among the first.
 //!
-//! The scan remembers the best order keys that it has output. Once it has as many as are wanted, the last of them is a
-//! *bound*: a file, block or row that is strictly worse comes after all of those rows. Files and blocks are visited most
-//! promising first, so the bound is soon tight.
+//! A [`TopN`] remembers the best order keys among the rows that have reached the sort. Once it has as many as are wanted,
+//! the last of them is a *bound*: a file, block or row that is strictly worse comes after all of those rows. Files and
+//! blocks are visited most promising first, so the bound is soon tight.
 //!
 //! Invariant: a row whose key ties with the bound is kept. Its value may still differ, and so may its later sort keys.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef};
@@ -25,13 +26,14 @@ const MOST_ROWS: u64 = 1 << 16;
 /// A row's place in the wanted order, as far as its order key tells. A lesser rank comes first.
 type Rank = i64;
 
-pub(super) struct TopN {
+/// Shared by a scan and the workers that feed its rows to a sort.
+pub struct TopN {
     /// A position among the scan's columns.
-    pub column: usize,
+    pub(super) column: usize,
     descending: bool,
     null_rank: Rank,
     rows: usize,
-    /// The least ranks that have been output, and some others.
+    /// The least ranks that have reached the sort, and some others.
     best: Mutex<Vec<Rank>>,
     bound: AtomicI64,
     _held: Reservation,
@@ -39,22 +41,31 @@ pub(super) struct TopN {
 
 impl Scan {
     /// Says that only the first `rows` in the order of the `output`th column are wanted. No cursor may have started.
-    pub fn keep_first(&self, rows: u64, output: usize, descending: bool, nulls_first: bool) -> Result<()> {
+    /// If the scan can use that, it returns what must [observe](TopN::observe) the rows that reach the sort.
+    pub fn keep_first(
+        &self,
+        rows: u64,
+        output: usize,
+        descending: bool,
+        nulls_first: bool,
+    ) -> Result<Option<Arc<TopN>>> {
         // A filter that can fail must see the same rows with a bound as without.
         if !(1..=MOST_ROWS).contains(&rows) || self.filters.iter().any(|filter| !filter.movable) {
-            return Ok(());
+            return Ok(None);
         }
         let rows = rows as usize;
         let mut held = self.memory.reservation();
         held.require(2 * (rows + BATCH_ROWS) * size_of::<Rank>())?;
-        let top_n = self.top_n.get_or_init(|| TopN {
-            column: self.output[output],
-            descending,
-            null_rank: if nulls_first { Rank::MIN } else { Rank::MAX },
-            rows,
-            best: Mutex::default(),
-            bound: Rank::MAX.into(),
-            _held: held,
+        let top_n = self.top_n.get_or_init(|| {
+            Arc::new(TopN {
+                column: self.output[output],
+                descending,
+                null_rank: if nulls_first { Rank::MIN } else { Rank::MAX },
+                rows,
+                best: Mutex::default(),
+                bound: Rank::MAX.into(),
+                _held: held,
+            })
         });
         let files = &mut self.queue.lock().files;
         for queued in files.iter_mut() {
@@ -67,7 +78,7 @@ impl Scan {
             queued.blocks = None;
         }
         files.make_contiguous().sort_by_key(|queued| queued.best_rank);
-        Ok(())
+        Ok(Some(top_n.clone()))
     }
 
     /// Whether no row of this file, nor of any after it in the queue, can be among the first.
@@ -100,27 +111,36 @@ impl TopN {
         ranks.into_iter().flatten().min().unwrap_or(Rank::MAX)
     }
 
-    pub fn rules_out(&self, zone: Zone) -> bool {
+    pub(super) fn rules_out(&self, zone: Zone) -> bool {
         self.best_rank(zone) > self.bound.load(Relaxed)
     }
 
-    /// Tightens the bound by these values, all of whose rows have passed the filters, and tells which rows to keep.
-    pub fn select(&self, values: &ArrayRef) -> BooleanBuffer {
+    fn ranks(&self, values: &ArrayRef) -> Vec<Rank> {
         let mut ranks: Vec<Rank> = order_keys(values).iter().map(|&key| self.rank(key)).collect();
         if let Some(nulls) = values.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| ranks[row] = self.null_rank);
         }
-        let bound = self.bound.load(Relaxed);
-        if ranks.iter().any(|&rank| rank < bound) {
-            let best = &mut *self.best.lock();
-            best.extend(ranks.iter().filter(|&&rank| rank < bound));
-            // The margin keeps a long list from being searched for every few rows.
-            if best.len() >= self.rows + self.rows / 8 {
-                self.bound.fetch_min(*best.select_nth_unstable(self.rows - 1).1, Relaxed);
-                best.truncate(self.rows);
-            }
-        }
+        ranks
+    }
+
+    /// Which of these values may be among the first.
+    pub(super) fn select(&self, values: &ArrayRef) -> BooleanBuffer {
+        let ranks = self.ranks(values);
         let bound = self.bound.load(Relaxed);
         BooleanBuffer::collect_bool(ranks.len(), |row| ranks[row] <= bound)
+    }
+
+    /// Tightens the bound by the keys of some rows that have reached the sort.
+    pub fn observe(&self, values: &ArrayRef) {
+        let mut ranks = self.ranks(values);
+        let bound = self.bound.load(Relaxed);
+        ranks.retain(|&rank| rank < bound);
+        let best = &mut *self.best.lock();
+        best.extend(ranks);
+        // The margin keeps a long list from being searched for every few rows.
+        if best.len() >= self.rows + self.rows / 8 {
+            self.bound.fetch_min(*best.select_nth_unstable(self.rows - 1).1, Relaxed);
+            best.truncate(self.rows);
+        }
     }
 }

@@ -111,9 +111,6 @@ impl Run {
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if self.local.grid.contains(phase.gang, self.local.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;
-                    if let Sink::Breaker(node, BreakerKind::Sort) = phase.sink {
-                        self.bound_scan_beneath(node)?;
-                    }
                     try_join(feeders, self.fill(&phase, workers, width)).await?;
                 } else {
                     feeders.await?;
@@ -191,7 +188,7 @@ impl Run {
                     BreakerKind::Window => window::window(node, &setup)?,
                     BreakerKind::Aggregate => aggregate::complete(node, &setup)?,
                 };
-                let workers = workers.into_iter().map(coalesce).collect();
+                let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
                 let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });

@@ -6,27 +6,37 @@
 use std::sync::Arc;
 
 use columnar::Total;
-use expr::{Aggregate, AggregateFunction, Column};
+use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use futures::StreamExt;
 use model::{Batch, Layout, Result, Rule};
-use plan::physical::{Node, Operator};
+use plan::physical::{Join, JoinKind, Node, Operator};
 
 use crate::rowset::columns::position;
 use crate::runtime::run::Run;
-use crate::stream::Rows;
+use crate::stream::{self, Rows};
 
 impl Run {
-    /// If `sort` keeps only the first rows of a scan, by one of its columns, tells the scan so.
-    pub fn bound_scan_beneath(&self, sort: &Node) -> Result<()> {
-        let Operator::Sort { keys, limit: Some(limit) } = &sort.operator else { return Ok(()) };
-        let Some(key) = keys.first().filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning)) else {
-            return Ok(());
+    /// Takes the workers that feed a sort. If it keeps only the first rows, by a scanned column, they tell the scan how
+    /// good a row must be to be among them.
+    pub fn with_scan_bound(&self, sort: &Node, workers: Vec<Rows>) -> Result<Vec<Rows>> {
+        let Operator::Sort { keys, limit: Some(limit) } = &sort.operator else { return Ok(workers) };
+        let Some(SortKey { expr: Expr::Column(key), descending, nulls_first }) = keys.first() else {
+            return Ok(workers);
         };
-        let Some((scan, output)) = key.expr.as_column().and_then(|column| scanned(&sort.inputs[0], column)) else {
-            return Ok(());
+        let source = scanned(&sort.inputs[0], *key).filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning));
+        let Some((scan, output)) = source.and_then(|(scan, output)| Some((self.opened_scan(scan)?, output))) else {
+            return Ok(workers);
         };
-        let Some(scan) = self.opened_scan(scan) else { return Ok(()) };
-        scan.keep_first(*limit, output, key.descending, key.nulls_first)
+        let Some(top_n) = scan.keep_first(*limit, output, *descending, *nulls_first)? else { return Ok(workers) };
+        let key = position(key.id, &sort.inputs[0].column_ids())?;
+        let worker = |rows| {
+            let top_n = top_n.clone();
+            stream::map(rows, move |batch| {
+                top_n.observe(batch.column(key));
+                Ok(batch)
+            })
+        };
+        Ok(workers.into_iter().map(worker).collect())
     }
 
     /// Takes the workers of a partial aggregate. If a scan's zones can answer it, each worker ends with one more row:
@@ -58,14 +68,23 @@ impl Run {
     }
 }
 
-/// The scan from which a node has this column, and its position there, if nothing on the way would miss a row.
+/// The scan from which a node has this column, and its position there. Without one of the scan's rows, the node must only
+/// lack the rows that have its value: it may not output others instead, nor miss an error.
 fn scanned(node: &Node, column: Column) -> Option<(&Node, usize)> {
+    let is_harmless = |expr: &Expr| !expr.can_fail() && !expr.is_volatile();
     match &node.operator {
         Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
-        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| !expr.can_fail() && !expr.is_volatile()) => {
+        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| is_harmless(expr)) => {
             let made = exprs.iter().find(|(made, _)| made.id == column.id);
             scanned(&node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
         }
+        Operator::Filter(predicate) if is_harmless(predicate) => scanned(&node.inputs[0], column),
+        Operator::Join(Join {
+            kind: JoinKind::Inner | JoinKind::Left | JoinKind::LeftSemi | JoinKind::LeftAnti | JoinKind::Mark(_),
+            keys,
+            residual,
+            ..
+        }) if keys.iter().map(|key| &key.probe).chain(residual).all(is_harmless) => scanned(&node.inputs[0], column),
         _ => None,
     }
 }

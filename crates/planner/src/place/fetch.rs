@@ -135,7 +135,7 @@ impl Planner<'_> {
     /// Tests have some statements fetch at an arbitrary step, whatever that costs. This number picks the step.
     fn forced_fetch(&self) -> Option<usize> {
         let seed = self.environment.options.exaggeration as usize;
-        (seed % 3 == 1).then_some(seed / 3)
+        (seed != 0 && seed.is_multiple_of(3)).then(|| seed / 3 - 1)
     }
 
     fn best_spot(&self, steps: &[Step], stored: &Stored) -> Option<Spot> {

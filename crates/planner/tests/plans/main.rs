@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod close;
+mod fetches;
 mod freight;
 mod joins;
 mod motions;

@@ -25,6 +25,13 @@ SELECT id FROM readings ORDER BY gap, id LIMIT 3 OFFSET 59997;
 SELECT id FROM readings ORDER BY level DESC, id LIMIT 3;
 SELECT id FROM readings ORDER BY added DESC, id DESC LIMIT 3;
 
+-- The bound comes from the rows that reach the sort, and not from those that a join drops or extends with NULLs.
+CREATE TABLE moments (at int) DISTRIBUTED REPLICATED;
+INSERT INTO moments VALUES (3), (3), (400), (700), (5000);
+SELECT r.id FROM readings r JOIN moments m ON m.at + 0 = r.at % 1000 ORDER BY r.id DESC LIMIT 60;
+SELECT r.id, m.at FROM moments m LEFT JOIN readings r ON m.at = r.at ORDER BY r.id DESC LIMIT 3;
+SELECT id FROM readings r WHERE NOT EXISTS (SELECT FROM moments m WHERE r.at > m.at) ORDER BY id DESC LIMIT 5;
+
 -- Deleted rows are still in their zones.
 DELETE FROM readings WHERE id <= 30 OR id BETWEEN 59900 AND 60002;
 SELECT count(*) FROM readings;

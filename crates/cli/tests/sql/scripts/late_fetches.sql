@@ -19,16 +19,16 @@ SELECT count(*), sum(length(note)), min(note), max(source) FROM
     (SELECT *, row_number() OVER (PARTITION BY owner ORDER BY at, id) AS n FROM events) e WHERE n = 1;
 
 -- These seeds force a fetch, each at another step of the plan.
-SET ledgerline.exaggeration = 1;
+SET ledgerline.exaggeration = 3;
 SELECT e.*, o.* FROM events e LEFT JOIN owners o ON o.id = e.owner ORDER BY e.at, e.id LIMIT 40 OFFSET 500;
-SET ledgerline.exaggeration = 7;
+SET ledgerline.exaggeration = 9;
 SELECT e.*, o.* FROM events e FULL JOIN owners o ON o.id = e.at ORDER BY o.region, e.at, e.id, o.id LIMIT 70;
 -- One long value is repeated in many rows.
 SELECT e.id, md5(r.story) FROM events e LEFT JOIN regions r ON r.id = e.owner % 6 WHERE e.id < 200 ORDER BY e.id LIMIT 90;
-SET ledgerline.exaggeration = 10;
+SET ledgerline.exaggeration = 12;
 SELECT e.*, o.* FROM events e LEFT JOIN owners o ON o.id = e.owner ORDER BY e.at, e.id LIMIT 40 OFFSET 500;
 SELECT id, md5(story) FROM (SELECT * FROM regions ORDER BY id DESC LIMIT 4 OFFSET 1) r ORDER BY id DESC;
-SET ledgerline.exaggeration = 13;
+SET ledgerline.exaggeration = 15;
 SELECT e.*, o.* FROM events e LEFT JOIN owners o ON o.id = e.owner ORDER BY e.at, e.id LIMIT 40 OFFSET 500;
 SET ledgerline.exaggeration = 0;
 
