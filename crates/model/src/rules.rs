@@ -84,6 +84,8 @@ pub enum Rule {
     EmptyPropagation,
     /// Moves a limit below projections.
     LimitPushdown,
+    /// Computes an expression of text only for the rows that a top-N keeps.
+    ProjectionAfterLimit,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.

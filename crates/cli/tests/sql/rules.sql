@@ -152,6 +152,11 @@ SELECT a FROM tiny WHERE b > 100;
 SELECT name || '!' FROM (SELECT * FROM dim ORDER BY id) d LIMIT 3;
 -- does not fire: limit_pushdown
 SELECT name || '!' FROM dim;
+-- fires: projection_after_limit
+SELECT upper(name), grp + 1 FROM dim ORDER BY low DESC LIMIT 3;
+-- The sort needs one, and the other could fail.
+-- does not fire: projection_after_limit
+SELECT upper(name), substr(name, 6)::int FROM dim ORDER BY 1 LIMIT 3;
 -- fires: sort_elimination
 SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
 -- does not fire: sort_elimination

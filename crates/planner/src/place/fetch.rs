@@ -3,7 +3,7 @@
 //! A scan's rows go up a *chain* of operators that pass columns on without looking at them: filters, joins, windows,
 //! sorts, limits and motions. At each step of the chain, the columns that nothing has read so far could be left out of
 //! the scan and read by a [`Fetch`] above that step, for which the scan outputs a row id instead. The step that saves
-//! most is chosen, if it saves clearly.
+//! most is chosen. Estimates of rows are often wrong, so it must be expected to save more than it costs.
 //!
 //! A row id means something only on the segment that scanned it. If the rows have moved since, they are sent back there:
 //!
@@ -41,8 +41,9 @@ use crate::scalar::{ColumnSet, ids};
 
 /// A row id and a segment's id.
 pub const ADDRESS_BYTES: f64 = 12.0;
-/// Estimates of rows are often wrong, so a fetch must be expected to save this many times its cost.
-const LEAST_GAIN: f64 = 2.0;
+/// Rows that are sorted by their ids cost no more to fetch than to scan. If they are at least this wide, and half of
+/// them are expected to be dropped, only the sort and the motions are at risk.
+const WIDE_BYTES: f64 = 128.0;
 /// A saving of fewer nanoseconds does not pay for planning twice.
 const LEAST_SAVING: f64 = 300e3;
 
@@ -192,7 +193,9 @@ impl Planner<'_> {
             }
             let early = cost::fetch(Volume { rows: scanned_rows, width }, fetched.len(), blocks, false)
                 + byte_cost * (width - ADDRESS_BYTES);
-            let is_clear = early > LEAST_GAIN * late && early - late > LEAST_SAVING;
+            let is_safe = !is_ordered && width >= WIDE_BYTES && 2.0 * volume.rows <= scanned_rows;
+            let at_risk = if is_safe { late - fetch_cost } else { late };
+            let is_clear = early - late > at_risk.max(LEAST_SAVING);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
             spots.push(Spot {
                 depth,

@@ -12,11 +12,13 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
+use crate::scalar::{ColumnSet, any, columns_of, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
 const GROWTH: usize = 100;
+/// A top-N of no more rows than this can afford to hold an expression's arguments instead of its result.
+const FEW_ROWS: u64 = 100_000;
 
 pub struct Pushdown<'a> {
     pub context: &'a Context,
@@ -40,7 +42,7 @@ impl Pushdown<'_> {
                 Vec::new(),
             ),
             Logical::Project { input, exprs } => self.project(*input, exprs),
-            Logical::Limit { input, offset, limit } => limited(*input, offset, limit, self.rules()),
+            Logical::Limit { input, offset, limit } => limited(*input, offset, limit, self),
             Logical::With { cte, definition, body } => self.with(cte, *definition, *body),
             other => without_empty_inputs(other, self.rules()),
         }
@@ -328,16 +330,53 @@ fn filtered(node: Logical, predicates: Vec<Expr>) -> Logical {
 }
 
 /// Puts a limit below projections, where it meets the sort that it bounds.
-fn limited(input: Logical, offset: u64, limit: Option<u64>, rules: &Rules) -> Logical {
+fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown) -> Logical {
+    let rules = pushdown.rules();
+    let is_few = limit.is_some_and(|limit| limit.saturating_add(offset) <= FEW_ROWS);
     match input {
         _ if (limit == Some(0) || is_empty(&input)) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => {
             empty(input.outputs())
         }
         Logical::Project { input, exprs } if rules.try_fire(Rule::LimitPushdown) => {
-            limited(*input, offset, limit, rules).project(exprs)
+            limited(*input, offset, limit, pushdown).project(exprs)
+        }
+        Logical::Sort { mut input, keys } if is_few && !pushdown.has_subqueries => {
+            let outputs = postpone_text_expressions(&mut input, &columns_of(keys.iter().map(|key| &key.expr)), rules);
+            let first = Logical::Limit { input: Box::new(Logical::Sort { input, keys }), offset, limit };
+            match outputs {
+                Some(outputs) => first.project(outputs),
+                None => first,
+            }
         }
         _ => Logical::Limit { input: Box::new(input), offset, limit },
     }
+}
+
+/// Has a projection beneath a top-N pass on the arguments of its expressions of text, unless the sort needs their results.
+/// Returns the projection that makes the same columns above the limit. The arguments can then be fetched late, too.
+fn postpone_text_expressions(node: &mut Logical, sort_keys: &ColumnSet, rules: &Rules) -> Option<Vec<(Column, Expr)>> {
+    let Logical::Project { input, exprs } = node else { return None };
+    let available = input.outputs();
+    let own = ids(&available);
+    let texts: ColumnSet = available.iter().filter(|it| it.ty.layout().width().is_none()).map(|it| it.id).collect();
+    let can_wait = |(column, expr): &(Column, Expr)| {
+        expr.as_column().is_none()
+            && !sort_keys.contains(&column.id)
+            && expr.columns().is_subset(&own)
+            && !expr.columns().is_disjoint(&texts)
+            && !expr.can_fail()
+            && !expr.is_volatile()
+    };
+    if !exprs.iter().any(can_wait) || !rules.try_fire(Rule::ProjectionAfterLimit) {
+        return None;
+    }
+    let outputs =
+        exprs.iter().map(|made| if can_wait(made) { made.clone() } else { (made.0, made.0.into()) }).collect();
+    let postponed = exprs.extract_if(.., |made| can_wait(made)).collect_vec();
+    let mut arguments = columns_of(postponed.iter().map(|(_, expr)| expr));
+    arguments.retain(|id| exprs.iter().all(|(column, _)| column.id != *id));
+    exprs.extend(available.into_iter().filter(|it| arguments.contains(&it.id)).map(|it| (it, it.into())));
+    Some(outputs)
 }
 
 /// Drops a sort whose order nobody will see.
