@@ -3,7 +3,7 @@
 //! Counting the busiest site, and not the sum, makes one formula serve every cluster size: work that is spread is
 //! divided by the number of segments, while work that is gathered or repeated on every segment is not.
 
-use expr::Expr;
+use expr::{ColumnId, Expr};
 use model::Layout;
 
 /// The rows that one site handles.
@@ -100,6 +100,21 @@ pub fn expression(expr: &Expr) -> f64 {
         _ => 1.0,
     };
     own + expr.children().into_iter().map(expression).sum::<f64>()
+}
+
+/// What an expression costs beyond [`expression`] because its functions go through long texts, byte by byte.
+/// `width` gives a column's mean size.
+pub fn long_texts(expr: &Expr, width: &impl Fn(ColumnId) -> f64) -> f64 {
+    const SHORT_BYTES: f64 = 32.0;
+    const PER_BYTE: f64 = 1.5;
+    let mut bytes = 0.0;
+    expr.visit(&mut |part| {
+        if let Expr::Call { args, .. } = part {
+            let texts = args.iter().filter(|argument| argument.ty().layout() == Layout::Text).flat_map(Expr::columns);
+            bytes += texts.map(|id| (width(id) - SHORT_BYTES).max(0.0)).sum::<f64>();
+        }
+    });
+    PER_BYTE * bytes
 }
 
 /// So many simple steps for each row.

@@ -168,7 +168,7 @@ impl Planner<'_> {
         let terms = || keys.iter().map(|key| key.id.into()).chain(self.terms.find(&self.salt())).collect_vec();
         debug_assert!(input.locus.keeps_together(&terms()));
         let groups = Volume { rows: output.rows * self.cluster.share(input.locus.sites), width: output.width() };
-        let mut cost = cost::aggregate(self.volume(&input, width), groups);
+        let mut cost = cost::aggregate(self.volume(&input, width), groups) + self.argument_cost(&input, aggregates);
         if aggregates.iter().any(|(_, aggregate)| !aggregate.is_decomposable()) {
             cost += cost::sort(self.volume(&input, width));
         }
@@ -176,6 +176,12 @@ impl Planner<'_> {
         // Without keys there is a row even for no input, and nothing says which segment that one belongs on.
         let locus = if keys.is_empty() { input.locus.sites.into() } else { input.locus };
         input.then(operator, output.rows, cost).at(locus)
+    }
+
+    /// What the aggregates' arguments and filters cost, if they read long texts. Other arguments are cheap beside grouping.
+    fn argument_cost(&self, input: &Path, aggregates: &[(Column, Aggregate)]) -> f64 {
+        let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
+        self.rows_per_site(input) * arguments.map(|expr| self.long_text_cost(expr)).sum::<f64>()
     }
 
     /// What a partial aggregate would make of each site's rows. `grouped` describes the complete groups.
@@ -227,7 +233,8 @@ impl Planner<'_> {
         input_width: f64,
         groups: LocalGroups,
     ) -> Path {
-        let cost = cost::aggregate(self.volume(&input, input_width), groups.table);
+        let cost =
+            cost::aggregate(self.volume(&input, input_width), groups.table) + self.argument_cost(&input, &aggregates);
         let rows = groups.output.rows / self.cluster.share(input.locus.sites);
         input.then(Operator::Aggregate { keys, aggregates, partial: true }, rows, cost)
     }

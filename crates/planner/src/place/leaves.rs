@@ -47,6 +47,7 @@ impl Planner<'_> {
         let mut profile = self.stored_profile(&scan);
         let mut filters = predicate.into_conjuncts();
         let locus = self.stored_locus(&scan, &filters)?;
+        self.scanned_widths.extend(profile.columns.iter().map(|(id, column)| (*id, column.width)));
         self.prepare_to_fetch(&scan, &filters, &mut profile);
 
         // Those that can fail go last and in the query's order, as an earlier one may be their guard.
@@ -59,7 +60,9 @@ impl Planner<'_> {
         }
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
         let mut read = Volume { rows: profile.rows * stored_share, width: profile.width() };
+        let mut text_cost = 0.0;
         for filter in &filters {
+            text_cost += profile.rows * stored_share * self.long_text_cost(filter);
             let bounded = as_bound(filter).and_then(|(subject, ..)| widened_column(subject));
             let clustering = bounded.map_or(0.0, |column| profile.columns[&column.id].clustering);
             read.rows *= 1.0 - clustering * (1.0 - profile.filter(filter));
@@ -68,7 +71,7 @@ impl Planner<'_> {
         let tested = profile.width_of(columns_of(&filters));
         read.width =
             tested + (read.width - tested) * (SPARSE_ROW_COST * profile.rows * stored_share / read.rows).min(1.0);
-        let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len());
+        let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len()) + text_cost;
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();

@@ -22,7 +22,7 @@ mod write;
 
 use std::collections::HashMap;
 
-use expr::{Column, Expr};
+use expr::{Column, ColumnId, Expr};
 use model::catalog::Distribution;
 use model::{Result, Rule, Rules};
 use plan::Columns;
@@ -56,6 +56,8 @@ pub struct Planner<'a> {
     is_in_pieces: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
+    /// The mean size of each column of the scans that have been placed.
+    scanned_widths: HashMap<ColumnId, f64>,
     /// The columns that the client gets.
     outputs: &'a [Column],
     /// Whether columns may be [fetched late](fetch), and the scans for which that may pay.
@@ -119,6 +121,7 @@ fn place_once(
         changing: Vec::new(),
         is_in_pieces: false,
         has_partial_copies,
+        scanned_widths: HashMap::new(),
         outputs,
         may_fetch: deferred.is_some(),
         wide_scans: Vec::new(),
@@ -214,7 +217,7 @@ impl<'a> Planner<'a> {
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
         let path = self.fit_to_evaluate(path, [predicate]);
-        let cost = self.rows_per_site(&path) * cost::expression(predicate);
+        let cost = self.rows_per_site(&path) * self.expression_cost(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
     }
@@ -237,9 +240,17 @@ impl<'a> Planner<'a> {
                 resident.push(column.id);
             }
         }
-        let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| cost::expression(expr)).sum::<f64>();
+        let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| self.expression_cost(expr)).sum::<f64>();
         let rows = path.rows;
         Path { locus, resident_row_ids: resident, ..path.then(Operator::Project(exprs), rows, cost) }
+    }
+
+    fn expression_cost(&self, expr: &Expr) -> f64 {
+        cost::expression(expr) + self.long_text_cost(expr)
+    }
+
+    fn long_text_cost(&self, expr: &Expr) -> f64 {
+        cost::long_texts(expr, &|id| self.scanned_widths.get(&id).copied().unwrap_or(0.0))
     }
 
     fn rows_per_site(&self, path: &Path) -> f64 {
