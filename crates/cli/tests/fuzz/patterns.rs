@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(24) {
+        let body = match dice.below(27) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -147,6 +147,21 @@ impl Scope<'_> {
             22 => {
                 let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
                 format!("{LOOKUP_STARTS} {id}, ({lookup}) FROM {from} WHERE {id} < 40 {LOOKUP_ENDS}")
+            }
+            23 => {
+                let source = dice.clause(30, || format!("{join} {} ON {other_id} = {}", other.sql, key()));
+                let order = format!("{}{}, 1, 2", key(), self.direction());
+                format!("{id}, {} FROM {from} {source}{filter} ORDER BY {order} LIMIT {}", key(), 1 + dice.below(4))
+            }
+            24 => {
+                let range = dice.clause(50, || format!("WHERE {} > {}", key(), number()));
+                let counted = dice.pick(&["*".to_owned(), key()]);
+                format!("count({counted}), {}({}) FROM {from} {range}", dice.pick(&["min", "max"]), key())
+            }
+            25 => {
+                let text = scope.column(|kind| kind == Text).unwrap_or_else(|| scope.leaf(Text)).sql;
+                let order = format!("1{}, ({text})::text", self.direction());
+                format!("{id}, length({text}) FROM {from}{filter} ORDER BY {order} LIMIT {}", 1 + dice.below(9))
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

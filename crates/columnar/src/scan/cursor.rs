@@ -84,8 +84,12 @@ impl ScanCursor {
             }
             if self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
                 let piece = self.scan_block()?;
+                // A top-N has no bound until rows reach its sort, so until then they do not wait for others.
+                let is_urgent = piece.is_some() && self.scan.top_n.get().is_some_and(|top_n| !top_n.has_bound());
                 if let Some(batch) = self.output.push(piece)? {
                     return Ok(Some(batch));
+                } else if is_urgent {
+                    return self.output.take();
                 }
             } else if !self.begin_morsel()? {
                 return self.output.take();

@@ -111,6 +111,10 @@ impl TopN {
         ranks.into_iter().flatten().min().unwrap_or(Rank::MAX)
     }
 
+    pub(super) fn has_bound(&self) -> bool {
+        self.bound.load(Relaxed) < Rank::MAX
+    }
+
     pub(super) fn rules_out(&self, zone: Zone) -> bool {
         self.best_rank(zone) > self.bound.load(Relaxed)
     }
