@@ -22,7 +22,6 @@ const MAX_RANGES: usize = 6;
 /// A run-time filter is judged after this many rows, and if it let most through it rests for some blocks.
 const TRIAL_ROWS: f32 = 16384.0;
 const RESTING_BLOCKS: u32 = 64;
-const TEXT_BYTE_COST: f32 = 0.7;
 
 pub(super) struct Filter {
     pub zone_test: ZoneTest,
@@ -195,10 +194,6 @@ impl FilterState {
     }
 
     pub fn select(&mut self, filter: &Filter, input: &Batch, rules: &Rules) -> Result<BooleanBuffer> {
-        // Text must be decompressed before it is searched, so a long one costs far more than any number.
-        let texts = input.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
-        let bytes: usize = texts.map(|text| model::batch::flat_bytes(text)).sum();
-        self.cost = filter.cost() + TEXT_BYTE_COST * bytes as f32 / input.rows().max(1) as f32;
         match input.columns() {
             [column] if filter.movable => match TextDictionary::of(column) {
                 Some(dictionary) if rules.try_fire(Rule::DictionaryFilter) => self.select_by_code(filter, dictionary),
