@@ -88,6 +88,8 @@ pub enum Rule {
     EmptyPropagation,
     /// Moves a limit below projections.
     LimitPushdown,
+    /// Computes an expression of text only for the rows that a top-N keeps.
+    ProjectionAfterLimit,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
@@ -148,6 +150,8 @@ pub enum Rule {
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
+    /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
+    LateMaterialization,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
@@ -160,6 +164,10 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
+    /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
+    TopNPruning,
+    /// Takes counts, minima and maxima from the zones of the files and blocks that know them.
+    MetadataAggregation,
     /// Tests all the bounds on an integer, date or timestamp column in one pass.
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.

@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(29) {
+        let body = match dice.below(32) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -169,6 +169,21 @@ impl Scope<'_> {
             27 => {
                 let pairs = format!("SELECT {} AS a, {} AS b, count(*) AS n FROM {from} GROUP BY 1, 2", key(), key());
                 format!("a, max(n + b % 3) FROM ({pairs}) pairs GROUP BY 1")
+            }
+            28 => {
+                let source = dice.clause(30, || format!("{join} {} ON {other_id} = {}", other.sql, key()));
+                let order = format!("{}{}, 1, 2", key(), self.direction());
+                format!("{id}, {} FROM {from} {source}{filter} ORDER BY {order} LIMIT {}", key(), 1 + dice.below(4))
+            }
+            29 => {
+                let range = dice.clause(50, || format!("WHERE {} > {}", key(), number()));
+                let counted = dice.pick(&["*".to_owned(), key()]);
+                format!("count({counted}), {}({}) FROM {from} {range}", dice.pick(&["min", "max"]), key())
+            }
+            30 => {
+                let text = scope.column(|kind| kind == Text).unwrap_or_else(|| scope.leaf(Text)).sql;
+                let order = format!("1{}, ({text})::text", self.direction());
+                format!("{id}, length({text}) FROM {from}{filter} ORDER BY {order} LIMIT {}", 1 + dice.below(9))
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -164,6 +164,11 @@ SELECT a FROM tiny WHERE b > 100;
 SELECT name || '!' FROM (SELECT * FROM dim ORDER BY id) d LIMIT 3;
 -- does not fire: limit_pushdown
 SELECT name || '!' FROM dim;
+-- fires: projection_after_limit
+SELECT upper(name), grp + 1 FROM dim ORDER BY low DESC LIMIT 3;
+-- The sort needs one, and the other could fail.
+-- does not fire: projection_after_limit
+SELECT upper(name), substr(name, 6)::int FROM dim ORDER BY 1 LIMIT 3;
 -- fires: sort_elimination
 SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
 -- does not fire: sort_elimination
@@ -291,6 +296,11 @@ SELECT id FROM dim ORDER BY name OFFSET 3;
 SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
 -- does not fire: partial_limit
 SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
+-- fires: late_materialization
+SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
+-- Every row survives.
+-- does not fire: late_materialization
+SELECT count(tag), sum(v), max(at), max(n) FROM (SELECT *, row_number() OVER (PARTITION BY d) AS n FROM fact) f;
 -- fires: partition_top_n
 SELECT id FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place <= 2;
 -- does not fire: partition_top_n
@@ -315,6 +325,16 @@ SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDIN
 SELECT count(*) FROM long WHERE id < 100;
 -- does not fire: zone_map_pruning
 SELECT count(*) FROM long WHERE g = 1;
+-- fires: top_n_pruning
+SELECT id FROM fact WHERE d > 3 ORDER BY at DESC, id LIMIT 5;
+-- The filter could fail on a row that would be skipped.
+-- does not fire: top_n_pruning
+SELECT id FROM fact WHERE 1000 / (d + 1) > 3 ORDER BY at DESC, id LIMIT 5;
+-- fires: metadata_aggregation
+SELECT count(*), count(sparse), min(at), max(amount) FROM fact WHERE id > 20;
+-- The zone of a text has only its first bytes.
+-- does not fire: metadata_aggregation
+SELECT count(*), max(tag) FROM fact;
 -- fires: range_filter_fusion
 SELECT count(*) FROM fact WHERE k BETWEEN 100 AND 200;
 -- does not fire: range_filter_fusion
