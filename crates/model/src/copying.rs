@@ -3,6 +3,7 @@
 //! Arrow can do both, but pays a call for each string and an array for each run. Motions, buckets and sorts move most
 //! of their rows in short strings and short runs, and then those calls cost more than the copying.
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,8 +17,8 @@ use crate::dictionary::TextDictionary;
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
-/// A string up to this long is copied as if it were this long, and the next one overwrites the excess.
-const STRIDE: usize = 64;
+/// A string up to this long is copied without a call.
+const LONGEST_STRIDE: usize = 64;
 
 pub type Run<'a> = (&'a ArrayRef, Range<usize>);
 
@@ -70,6 +71,13 @@ pub fn prefetch<T>(entries: &[T], position: usize) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = entry;
+}
+
+/// Starts to bring a run's first bytes into the cache. Beyond those, the processor reads ahead by itself.
+#[inline]
+pub fn prefetch_start(run: &[u8]) {
+    const LINE_BYTES: usize = 64;
+    (0..run.len().min(1024) + LINE_BYTES).step_by(LINE_BYTES).for_each(|position| prefetch(run, position));
 }
 
 fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UInt32Array) -> PrimitiveArray<T> {
@@ -139,39 +147,63 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     positions: &UInt32Array,
 ) -> Result<ArrayRef> {
     let offsets = strings.value_offsets();
-    let mut total = 0usize;
-    let mut starts = Vec::with_capacity(positions.len());
-    let mut ends = Vec::with_capacity(positions.len() + 1);
-    let span = |position: u32| (offsets[position as usize], offsets[position as usize + 1]);
-    let mut place = |(start, end): (i32, i32)| {
-        starts.push(start);
-        total += (end - start) as usize;
-        total as i32
+    let span = |position: u32| {
+        let start = offsets[position as usize];
+        Span { start: start as u32, length: (offsets[position as usize + 1] - start) as u32 }
     };
-    ends.push(0);
-    match positions.nulls() {
-        None => ends.extend(positions.values().iter().map(|&position| place(span(position)))),
-        Some(_) => ends.extend(positions.iter().map(|position| place(position.map_or((0, 0), span)))),
-    }
+    let spans: Vec<Span> = match positions.nulls() {
+        None => positions.values().iter().copied().map(span).collect(),
+        Some(_) => positions.iter().map(|position| position.map(span).unwrap_or_default()).collect(),
+    };
+    let total = spans.iter().map(|span| span.length as usize).sum();
     check_length(total)?;
 
     // A small dictionary's strings are all near its end, where no whole stride could be read.
-    let is_small = strings.value_data().len() <= 16 * STRIDE;
-    let padded = is_small.then(|| [strings.value_data(), &[0; STRIDE]].concat());
+    let is_small = strings.value_data().len() <= 16 * LONGEST_STRIDE;
+    let padded = is_small.then(|| [strings.value_data(), &[0; LONGEST_STRIDE]].concat());
     let source = padded.as_deref().unwrap_or(strings.value_data());
-    let mut bytes = Vec::with_capacity(total + STRIDE);
-    for (&start, &end) in starts.iter().zip(&ends[1..]) {
-        let onward = &source[start as usize..];
-        let length = end as usize - bytes.len();
-        match onward.first_chunk::<STRIDE>() {
-            Some(stride) if length <= STRIDE / 4 => bytes.extend_from_slice(&stride[..STRIDE / 4]),
-            Some(stride) if length <= STRIDE => bytes.extend_from_slice(stride),
-            _ => bytes.extend_from_slice(&onward[..length]),
-        }
-        bytes.truncate(end as usize);
-    }
+    let (ends, bytes) = match spans.iter().fold(0, |longest, span| longest.max(span.length)) {
+        ..=16 => copy_spans::<16>(source, &spans, total),
+        17..=32 => copy_spans::<32>(source, &spans, total),
+        _ => copy_spans::<LONGEST_STRIDE>(source, &spans, total),
+    };
     // SAFETY: each pair of `ends` marks off one whole string of `strings`, or none.
     Ok(unsafe { whole_strings::<T>(ends, bytes, take_nulls(strings.nulls(), positions)) })
+}
+
+/// Where a string lies among its array's bytes.
+#[derive(Clone, Copy, Default)]
+struct Span {
+    start: u32,
+    length: u32,
+}
+
+/// Returns the offsets and the bytes of these strings, which are `total` bytes together.
+///
+/// A string of up to `STRIDE` bytes is copied as if it were that long, and the next one overwrites the excess.
+fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) -> (Vec<i32>, Vec<u8>) {
+    /// Kept apart, or the compiler merges the two copies below into one call of `memcpy`.
+    #[inline(never)]
+    fn copy_exactly(string: &[u8], room: &mut [MaybeUninit<u8>]) {
+        room[..string.len()].write_copy_of_slice(string);
+    }
+    let mut ends = vec![0; spans.len() + 1];
+    let mut bytes = Vec::with_capacity(total + STRIDE);
+    let room = bytes.spare_capacity_mut();
+    let mut filled = 0;
+    for (span, end) in spans.iter().zip(&mut ends[1..]) {
+        let onward = &source[span.start as usize..];
+        let length = span.length as usize;
+        match onward.first_chunk::<STRIDE>() {
+            Some(stride) if length <= STRIDE => _ = room[filled..filled + STRIDE].write_copy_of_slice(stride),
+            _ => copy_exactly(&onward[..length], &mut room[filled..]),
+        }
+        filled += length;
+        *end = filled as i32;
+    }
+    // SAFETY: each string was written where the one before it ended, and within the capacity.
+    unsafe { bytes.set_len(filled) };
+    (ends, bytes)
 }
 
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
@@ -246,7 +278,10 @@ fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Re
     let mut ends = Vec::with_capacity(rows + 1);
     let mut bytes = Vec::with_capacity(total);
     ends.push(0);
-    for (array, run) in runs {
+    for (position, (array, run)) in runs.iter().enumerate() {
+        if let Some(ahead) = runs.get(position + 2) {
+            prefetch_start(&ahead.0.as_bytes::<T>().value_data()[part(ahead)]);
+        }
         let strings = array.as_bytes::<T>();
         let offsets = &strings.value_offsets()[run.start..=run.end];
         let shift = bytes.len() as i32 - offsets[0];
@@ -330,6 +365,16 @@ mod tests {
                 taken.to_data().validate_full().unwrap();
                 assert_eq!(&taken, &compute::take(&strings(rows), &positions, None).unwrap());
             }
+        }
+    }
+
+    #[test]
+    fn strings_are_taken_whole_whichever_stride_the_longest_calls_for() {
+        for longest in [0, 15, 16, 17, 32, 33, 64, 65] {
+            let string = |row: usize| format!("{row:080}")[80 - row % (longest + 1)..].to_owned();
+            let all: ArrayRef = Arc::new(StringArray::from_iter_values((0..300).map(string)));
+            let taken = take(&all, &UInt32Array::from_iter_values((0..300).rev())).unwrap();
+            assert_eq!(taken.as_string::<i32>(), &StringArray::from_iter_values((0..300).rev().map(string)));
         }
     }
 

@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::batch::{comparable, flatten};
+use crate::batch::comparable;
 use crate::dictionary::TextDictionary;
 use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
 
@@ -103,9 +103,11 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
             let known = hash_rows(&[(text.values().clone(), ty)], text.values().len())?;
             mix(text.keys(), hashes, |key, _| known[key as usize]);
         }
-        Layout::Text => {
-            mix(flatten(array)?.as_string::<i32>(), hashes, |v, seed| xxh3_64_with_seed(v.as_bytes(), seed))
+        Layout::Text if let Some(text) = TextDictionary::of(array) => {
+            let values = text.values().as_string::<i32>();
+            mix(text.keys(), hashes, |key, seed| xxh3_64_with_seed(values.value(key as usize).as_bytes(), seed));
         }
+        Layout::Text => mix(array.as_string::<i32>(), hashes, |v, seed| xxh3_64_with_seed(v.as_bytes(), seed)),
         Layout::Bytes => mix(array.as_binary::<i32>(), hashes, xxh3_64_with_seed),
     }
     Ok(())
@@ -148,6 +150,17 @@ mod tests {
         assert_eq!(hash(Value::Int(-42000), Type::Decimal { precision: 30, scale: 3 }), expected);
         assert_eq!(hash(Value::Numeric(Numeric::new(-420, 1)), Type::Numeric), expected);
         assert_ne!(hash(Value::Int(-42), Type::Decimal { precision: 9, scale: 2 }), expected);
+    }
+
+    #[test]
+    fn text_hashes_alike_whether_it_is_flat_or_a_dictionary() {
+        let values = crate::dictionary::DictionaryValues::new(&vec!["a", "", "bc", "d"].into());
+        for rows in [3, 9] {
+            let keys = (0..rows).map(|row| (row != 1).then_some(row % 4)).collect();
+            let coded = TextDictionary::new(keys, &values).unwrap().into_array();
+            let twice = |text: ArrayRef| hash_rows(&[(text.clone(), Type::Text), (text, Type::Text)], rows as usize);
+            assert_eq!(twice(crate::batch::flatten(&coded).unwrap()), twice(coded));
+        }
     }
 
     #[test]

@@ -13,16 +13,13 @@ use arrow::array::*;
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
-use model::copying::{self, look_up, prefetch, take_nulls};
+use model::copying::{self, look_up, prefetch_start, take_nulls};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result};
 
 use super::{Integer, malformed};
 
 const RUNS_AHEAD: usize = 4;
-/// Beyond this much of a run, the processor reads ahead by itself.
-const MOST_PREFETCHED_BYTES: usize = 1024;
-const LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub struct NarrowBatch {
@@ -156,9 +153,7 @@ impl Distances {
 #[inline]
 fn prefetch_run((column, run): &(&Narrow, Range<usize>)) {
     let Distances { span: Span { width, .. }, bytes } = &column.distances;
-    let start = run.start * width;
-    let length = (run.len() * width).min(MOST_PREFETCHED_BYTES);
-    (start..start + length + LINE_BYTES).step_by(LINE_BYTES).for_each(|position| prefetch(bytes, position));
+    prefetch_start(&bytes[run.start * width..run.end * width]);
 }
 
 impl From<ArrayRef> for NarrowColumn {
