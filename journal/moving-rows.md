@@ -36,7 +36,10 @@ in the operators that did not change (scans, joins, aggregates, sorts, windows a
 | Narrow, 2 MiB | 62.1 | 3.13 | 86,000 | 1,134 |
 | Narrow, 4 MiB | 56.9 | 3.14 | 79,000 | 1,200 |
 
-Without the profiler, the finished change took 54.9 s against 67.8.
+Without the profiler, these changes took a deck from 67.8 s to 54.9. A deck of `reconciliation`, with 30 million rows, went from 223 s to 160.
+
+Gathering strings was then 6% of `reconciliation`'s time. It was meant to copy a short string as a fixed 16 or 64 bytes, but the compiler had merged
+those cases into one call of `memcpy`. With one stride for each batch, and a dictionary's text hashed where it lies, it is 2.6%.
 
 At 192 segments on the same 8 cores, with 20 million events, messages are too small for narrowing to matter: a deck took 123 s against 117 before,
 and in another pair 147 against 143. Deferred wake-ups were then measured alone, by their switch, on the light queries with 4 clients. In three
