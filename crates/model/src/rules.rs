@@ -188,6 +188,8 @@ pub enum Rule {
     RadixSort,
     /// Sorts mostly distinct strings by their first bytes, before it ranks any.
     StringPrefixSort,
+    /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
+    HashedWindowPartitions,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
 

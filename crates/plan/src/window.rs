@@ -76,6 +76,13 @@ pub enum FrameExclusion {
     Ties,
 }
 
+impl Frame {
+    /// Whether an edge is found by comparing the sort key with a value.
+    pub fn has_value_bound(&self) -> bool {
+        [&self.start, &self.end].iter().any(|bound| matches!(bound, FrameBound::Value(_)))
+    }
+}
+
 impl Default for Frame {
     fn default() -> Self {
         let start = FrameBound::Unbounded;

@@ -375,6 +375,10 @@ SELECT id, name FROM dim WHERE id = 7 ORDER BY name;
 SELECT name FROM dim ORDER BY name DESC;
 -- does not fire: string_prefix_sort
 SELECT tag, id FROM fact WHERE id < 2000 ORDER BY tag, id;
+-- fires: hashed_window_partitions
+SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY v % 1000 * 1000003, tag ORDER BY k, id) AS step FROM fact) f;
+-- does not fire: hashed_window_partitions
+SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS step FROM fact) f;
 
 -- Evaluation of expressions.
 

@@ -15,7 +15,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rules};
 
 use super::merge::{Merge, MergeStep};
-use super::permutation::{scratch_bytes, sorted_positions};
+use super::permutation::{grouped_positions, scratch_bytes};
 use crate::operator::Setup;
 use crate::rowset::block::{self, BLOCK_BYTES, Widths, no_rows};
 use crate::rowset::key::{Key, KeyValues, Order, compare_rows};
@@ -86,13 +86,22 @@ impl Sorter {
         if self.writer.is_empty() { Ok(()) } else { self.write_run() }
     }
 
-    pub fn finish(mut self) -> Result<Sorted> {
+    pub fn finish(self) -> Result<Sorted> {
+        self.finish_grouped(0, usize::MAX)
+    }
+
+    /// For a reader that needs only the first so many `columns`, and needs rows that are equal in the first
+    /// `grouping_keys` keys only to be together.
+    pub fn finish_grouped(mut self, grouping_keys: usize, columns: usize) -> Result<Sorted> {
         let in_memory = self.writer.is_empty() && self.runs.is_empty();
         if !in_memory {
             self.write_run()?;
         }
-        let source = match self.sort_gathered()? {
-            Some(run) => {
+        let source = match self.sort_gathered(grouping_keys)? {
+            Some(mut run) => {
+                // If this run is spilled after all, it is merged with no other, and so needs no keys.
+                self.order.clear();
+                run.rows = first_columns(run.rows, columns);
                 self.reservation.require((run.rows.held_bytes() + 4 * run.rows.rows()).min(self.reservation.size()))?;
                 SortedRows::Memory(run)
             }
@@ -101,7 +110,7 @@ impl Sorter {
         let Self { order, limit, memory, rules, sharers, reservation, writer, mut runs, .. } = self;
         runs.extend(writer.finish());
         let wanted = limit.unwrap_or(usize::MAX);
-        Ok(Sorted { order, wanted, memory, rules, sharers, reservation, source, runs: runs.into(), longer: None })
+        Ok(Sorted { order, columns, wanted, memory, rules, sharers, reservation, source, runs: runs.into(), longer: None })
     }
 
     fn before_threshold(&self, batch: Batch) -> Result<Batch> {
@@ -150,13 +159,13 @@ impl Sorter {
         Ok(fits && may_hold(&mut self.reservation, self.bytes, LEAST_RUN_BYTES)?)
     }
 
-    fn sort_gathered(&mut self) -> Result<Option<MemoryRun>> {
+    fn sort_gathered(&mut self, grouping_keys: usize) -> Result<Option<MemoryRun>> {
         if self.gathered.is_empty() {
             return Ok(None);
         }
         (self.rows, self.bytes) = (0, 0);
         let rows = block::concat(std::mem::take(&mut self.gathered))?;
-        let positions = sorted_positions(&rows, &self.order, &self.rules)?;
+        let positions = grouped_positions(&rows, &self.order, grouping_keys, &self.rules)?;
         let end = rows.rows().min(self.limit.unwrap_or(usize::MAX));
         let run = MemoryRun { widths: Widths::of(rows.columns()), rows, positions, next: 0, end };
         if self.limit == Some(end) {
@@ -166,18 +175,25 @@ impl Sorter {
     }
 
     fn cut_to_limit(&mut self) -> Result<()> {
-        if let Some(run) = self.sort_gathered()? {
+        if let Some(run) = self.sort_gathered(0)? {
             self.hold(block::owned(&run.slice(0, run.end)?)?);
         }
         Ok(())
     }
 
     fn write_run(&mut self) -> Result<()> {
-        if let Some(run) = self.sort_gathered()? {
+        if let Some(run) = self.sort_gathered(0)? {
             self.writer.write_run(run, &self.memory)?;
         }
         self.reservation.require(0)
     }
+}
+
+fn first_columns(batch: Batch, count: usize) -> Batch {
+    let rows = batch.rows();
+    let mut columns = batch.into_columns();
+    columns.truncate(count);
+    Batch::new(columns, rows)
 }
 
 struct MemoryRun {
@@ -262,6 +278,8 @@ impl RunWriter {
 /// The rows of a [`Sorter`], in order.
 pub struct Sorted {
     order: Vec<Order>,
+    /// How many of the first columns are output.
+    columns: usize,
     wanted: usize,
     memory: Account,
     rules: Rules,
@@ -305,7 +323,7 @@ impl Sorted {
             (Some(rows), None) => {
                 let count = rows.rows().min(self.wanted);
                 self.wanted -= count;
-                return Ok(Some(rows.slice(0, count)));
+                return Ok(Some(first_columns(rows, self.columns).slice(0, count)));
             }
             (None, _) => {
                 self.source = SortedRows::Waiting;

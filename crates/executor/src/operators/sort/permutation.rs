@@ -5,6 +5,9 @@
 //! 64-bit word for the row's position. The words are sorted by the first digit. Only rows that tie go on to the
 //! next, so most sorts end after one digit and never look at their later keys.
 //!
+//! A window's partitions need only be together, in any order. A wide key of that kind is replaced by the number that a
+//! hash table gives it, which leaves the first digit room for the keys that do order the rows.
+//!
 //! Invariant: rows with equal keys keep their order, because their positions are the words' lowest bits.
 
 use std::ops::Range;
@@ -15,9 +18,11 @@ use model::{Batch, Layout, Result, Rule, Rules};
 use super::radix;
 use super::strings::{self, CHUNK_BYTES};
 use crate::rowset::block::longest_string;
+use crate::rowset::interner::Interner;
 use crate::rowset::key::{
     Key, KeyValues, Order, are_all_equal, bits_for, compare_rows, fill_nulls, first_valid, range_of,
 };
+use crate::rowset::mix;
 
 /// Strings that still tie after so many chunks are ranked.
 const MOST_CHUNKS: usize = 3;
@@ -37,6 +42,16 @@ pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
 
 /// The positions of the rows in order, or `None` if they already are.
 pub fn sorted_positions(batch: &Batch, order: &[Order], rules: &Rules) -> Result<Option<UInt32Array>> {
+    grouped_positions(batch, order, 0, rules)
+}
+
+/// As [`sorted_positions`], except that the first `grouping_keys` keys only bring equal rows together.
+pub fn grouped_positions(
+    batch: &Batch,
+    order: &[Order],
+    grouping_keys: usize,
+    rules: &Rules,
+) -> Result<Option<UInt32Array>> {
     if batch.rows() < 2 {
         return Ok(None);
     }
@@ -44,7 +59,8 @@ pub fn sorted_positions(batch: &Batch, order: &[Order], rules: &Rules) -> Result
         return compared_positions(batch, order);
     }
     let mut sort = DigitSort::new(batch.rows());
-    for order in order {
+    for (number, order) in order.iter().enumerate() {
+        let may_hash = || number < grouping_keys && rules.try_fire(Rule::HashedWindowPartitions);
         if sort.ties.is_empty() {
             break;
         }
@@ -54,13 +70,43 @@ pub fn sorted_positions(batch: &Batch, order: &[Order], rules: &Rules) -> Result
         }
         match values {
             KeyValues::Lanes(lanes) => lanes.iter().for_each(|lane| {
-                sort.append(&fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref())), order.descending);
+                let lane = fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref()));
+                let (least, greatest) = range_of(&lane);
+                if bits_for(greatest.abs_diff(least)) > sort.position_bits + 2 && may_hash() {
+                    sort.append(&numbered(&lane), false);
+                } else {
+                    sort.append_within(&lane, (least, greatest), order.descending);
+                }
             }),
             KeyValues::Bytes(strings) if nulls.is_none() && are_all_equal(&strings) => {}
+            KeyValues::Bytes(strings) if may_hash() => sort.append(&Interner::default().intern_all(&strings), false),
             KeyValues::Bytes(strings) => sort.append_strings(&strings, order.descending, rules),
         }
     }
     Ok(sort.finish())
+}
+
+/// Numbers the distinct values from 1, in the order in which they first appear.
+fn numbered(lane: &[i64]) -> Vec<i64> {
+    // Open addressing. A slot holds a number, or 0 if it is empty.
+    let mut slots = vec![0u32; (lane.len() + lane.len() / 4 + 1).next_power_of_two()];
+    let mask = slots.len() - 1;
+    let mut values = vec![0];
+    let number = |&value: &i64| {
+        let mut slot = mix(value as u64) as usize & mask;
+        loop {
+            match slots[slot] {
+                0 => {
+                    slots[slot] = values.len() as u32;
+                    values.push(value);
+                    return i64::from(slots[slot]);
+                }
+                number if values[number as usize] == value => return i64::from(number),
+                _ => slot = (slot + 1) & mask,
+            }
+        }
+    };
+    lane.iter().map(number).collect()
 }
 
 /// The same by a stable comparison sort.
@@ -90,7 +136,10 @@ impl DigitSort {
     }
 
     fn append(&mut self, lane: &[i64], descending: bool) {
-        let (least, greatest) = range_of(lane);
+        self.append_within(lane, range_of(lane), descending);
+    }
+
+    fn append_within(&mut self, lane: &[i64], (least, greatest): (i64, i64), descending: bool) {
         let mut bits_left = bits_for(greatest.abs_diff(least));
         // For a descending key, `!value - !greatest` is `greatest - value`.
         let (flip, origin) = if descending { (!0, !greatest) } else { (0, least) };

@@ -4,13 +4,23 @@
 
 use crate::rowset::key::bits_for;
 
+/// Up to this many words, counting the lesser ones of each is faster than any sort with branches.
+const TINY: usize = 16;
 /// Up to this many words, the standard library's sorting networks are faster than another pass.
 const SMALL: usize = 128;
 const LARGE: usize = 2048;
 /// The counters and the ends of the piles stay in the first two caches.
 const MOST_DIGIT_BITS: u32 = 11;
 
+/// The words must all be different.
 pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
+    if let [first, second] = words {
+        (*first, *second) = (u64::min(*first, *second), u64::max(*first, *second));
+        return;
+    }
+    if (1..=TINY).contains(&words.len()) {
+        return sort_by_counting(words);
+    }
     if words.len() <= SMALL {
         return words.sort_unstable();
     }
@@ -39,6 +49,21 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
         done = before.len() + after.iter().take_while(is_same).count();
         sort(&mut words[start..done], scratch);
     }
+}
+
+/// Puts each word at the place that the number of lesser words gives. All words are compared with one at a time, in
+/// vector registers.
+fn sort_by_counting(words: &mut [u64]) {
+    // Vector registers compare only signed numbers.
+    let signed = |word: u64| word as i64 ^ i64::MIN;
+    let last = words.len() - 1;
+    let copy: [u64; TINY] = std::array::from_fn(|at| words[at.min(last)]);
+    let mut places = [0i64; TINY];
+    for &other in &*words {
+        places.iter_mut().zip(copy).for_each(|(place, word)| *place += i64::from(signed(other) < signed(word)));
+    }
+    // The padding repeats the last word, and so is written to the same place.
+    places.into_iter().zip(copy).for_each(|(place, word)| words[place as usize] = word);
 }
 
 /// A counting sort by some bits of each word's distance from the least. It keeps the order of those that tie.

@@ -44,6 +44,7 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
     let carried = carried_columns(node, spec);
     let mut to_sort = Projection::of_columns(&carried, node.inputs[0].column_ids(), &setup.context)?;
     let partition = spec.partition_by.iter().map(|key| to_sort.add(key)).collect::<Result<Vec<_>>>()?;
+    let mut sorted_columns = to_sort.types().count();
     let peers = Order::of_keys(&spec.order_by, &mut to_sort)?;
     let mut partitioning = Partitioning { partition: partition.iter().copied().map(Order::ascending).collect(), peers };
 
@@ -60,12 +61,15 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
         });
     }
     let order = partitioning.order();
-    if !calls.iter().any(Call::needs_peers) {
+    if calls.iter().any(Call::needs_peers) {
+        sorted_columns = to_sort.types().count();
+    } else {
         partitioning.peers.clear();
     }
     Ok(Arc::new(Window {
         order,
         to_sort,
+        sorted_columns,
         carried: (0..carried.len()).collect(),
         to_tape,
         partitioning: Arc::new(partitioning),
@@ -81,10 +85,13 @@ pub fn minimum_memory(_node: &Node) -> usize {
     LEAST_MERGE_BYTES + 4 * LEAST_TAPE_BYTES
 }
 
-/// The input's columns that are output, or that the window's expressions use.
+/// The input's columns that are output, or that the window's calls use.
 fn carried_columns(node: &Node, spec: &plan::Window) -> Vec<Column> {
     let mut needed: BTreeSet<_> = node.column_ids().into_iter().collect();
     let mut spec = plan::Window { partition_by: Vec::new(), ..spec.clone() };
+    if !spec.calls.iter().any(|(_, call)| call.frame.has_value_bound()) {
+        spec.order_by.clear();
+    }
     spec.exprs_mut().iter().for_each(|expr| needed.extend(expr.columns()));
     node.inputs[0].columns.iter().filter(|column| needed.remove(&column.id)).copied().collect()
 }
@@ -92,6 +99,8 @@ fn carried_columns(node: &Node, spec: &plan::Window) -> Vec<Column> {
 struct Window {
     /// Makes the `carried` columns, and the keys.
     to_sort: Projection,
+    /// How many of the first of those columns are still needed after the sort.
+    sorted_columns: usize,
     carried: Vec<usize>,
     /// Arguments are computed after the sort, so that they are not moved by it.
     to_tape: Projection,
@@ -117,7 +126,8 @@ impl Window {
     fn split(&self, sorter: Sorter) -> Result<Bucket> {
         let cursors = self.calls.iter().map(Call::cursors).sum();
         let splitter = Splitter::new(self.partitioning.clone(), cursors, &self.setup.memory);
-        Ok(Bucket::Splitting(Box::new(sorter.finish()?), splitter))
+        let sorted = sorter.finish_grouped(self.partitioning.partition.len(), self.sorted_columns)?;
+        Ok(Bucket::Splitting(Box::new(sorted), splitter))
     }
 }
 
