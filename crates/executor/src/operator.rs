@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use memory::Account;
-use model::{Batch, Result};
+use model::{Batch, MotionId, Result};
 
 /// What any operator is made with, besides its plan node.
 #[derive(Clone)]
@@ -47,6 +47,24 @@ pub trait Breaker: Send + Sync {
     }
 }
 
+/// A [`Breaker`] that runs on every segment, and must hear from them all before it can output anything.
+///
+/// When the writers have finished, there are some rounds. In each, every segment reports some rows, the reports are
+/// combined, and every segment learns the same outcome.
+pub trait Collective: Breaker {
+    /// The motion of each round, in order. It names the round in the other methods.
+    fn rounds(&self) -> Vec<MotionId>;
+
+    /// Called once for each worker. What these readers output is the segment's report, which must be small.
+    fn report(self: Arc<Self>, round: MotionId) -> Box<dyn Reader>;
+
+    /// Combines the reports of some segments into one report, or those of all, if `is_whole`, into the outcome.
+    fn combine(&self, round: MotionId, reports: Batch, is_whole: bool) -> Result<Batch>;
+
+    /// The outcome is `None` if it has no rows.
+    fn learn(&self, round: MotionId, outcome: Option<Batch>) -> Result<()>;
+}
+
 pub trait Writer: Send {
     fn push(&mut self, batch: Batch) -> Result<()>;
     fn finish(self: Box<Self>) -> Result<()>;
@@ -55,6 +73,12 @@ pub trait Writer: Send {
 pub trait Reader: Send {
     /// An empty batch means "still working; call again".
     fn next(&mut self) -> Result<Option<Batch>>;
+}
+
+impl<F: FnMut() -> Result<Option<Batch>> + Send> Reader for F {
+    fn next(&mut self) -> Result<Option<Batch>> {
+        self()
+    }
 }
 
 /// A [`Breaker`]'s work on input that comes in parts, each of whole groups or partitions. Each worker has its own.

@@ -28,9 +28,10 @@ pub enum AggregateFunction {
     /// `StringAgg` of arrays, with an empty one between them. With DISTINCT, `order_by` alone tells values apart.
     ArrayAgg,
     /// Arguments: the fraction, which is the same throughout a group. The values are the one `order_by` key.
+    /// From cluster version 2 there may be a further argument, a positive `Int8`: how many rows this one stands for.
     PercentileCont,
     PercentileDisc,
-    /// No arguments. The values are the one `order_by` key.
+    /// No arguments, or the same weight as a percentile may have. The values are the one `order_by` key.
     Mode,
 }
 

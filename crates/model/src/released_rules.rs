@@ -16,7 +16,7 @@ const FIRST: RuleSet = RuleSet::of(&[
     JoinElimination, ExhaustiveJoinSearch, EquivalenceClasses, OrExpansion, AveragePushdown, EagerAggregation,
     SemiJoinDeduplication, BroadcastJoin, RoundRobinJoin, SkewJoin, NullKeyFilter, RuntimeKeyFilter, RuntimeRangeFilter,
     CheapSideBuild, CteSinking, DirectDispatch, FilterReordering, CatalogLookup, ParallelSeries, PartialAggregation,
-    RelayAggregation, TopNSort, PartialLimit, PartitionTopN, PartialRanking, WindowToAggregate, ParallelPrefixSum,
+    RelayAggregation, TopNSort, PartialLimit, PartitionTopN, PartialRanking, WindowToAggregate,
     ZoneMapPruning, RangeFilterFusion, DictionaryFilter, AdaptiveFilterOrder, BandJoin, BitmapSemiJoin, PerfectHashJoin,
     BuildSideReordering, EmptyBuildShortCircuit, ProbeSideSkipping, NullBuildKeySkipping, ClusteredGrouping,
     PercentileSelection, PartitionedSortAggregation, ElasticMotionBuffers, VectorizedKernels, SpeculativeEvaluation,

@@ -146,8 +146,13 @@ pub enum Rule {
     PartialRanking,
     /// Computes totals over whole window partitions by a grouping and a join.
     WindowToAggregate,
-    /// Cuts a huge window partition into pieces that the segments share, for running counts and sums.
-    ParallelPrefixSum,
+    /// Cuts a huge window partition into ranges of its order, which the segments share.
+    #[strum(to_string = "piecewise_window", serialize = "parallel_prefix_sum")]
+    PiecewiseWindow,
+    /// Counts the rows with each value before a huge group's percentiles or mode are found.
+    WeightedPercentiles,
+    /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
+    PercentileCoarsening,
 
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.

@@ -10,7 +10,7 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
+    Coarsen, PiecewiseWindow, RangePartition, Ranges, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
     Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
@@ -108,6 +108,9 @@ model::formats! {
         },
         12 => Window(0 => window: Window),
         13 => PartitionTopN(0 => partition_top_n: PartitionTopN),
+        #[since(V2)] 39 => RangePartition(0 => range_partition: RangePartition),
+        #[since(V2)] 40 => PiecewiseWindow(0 => piecewise_window: PiecewiseWindow),
+        #[since(V2)] 41 => Coarsen(0 => coarsen: Coarsen),
         14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
         15 => Limit { 0 => offset: u64, 1 => limit: Option<u64> },
         16 => UnionAll { 0 => columns: Vec<Column> },
@@ -146,6 +149,24 @@ model::formats! {
         2 => last_rank: u8,
         3 => is_dense: bool,
     }
+
+    struct Ranges {
+        0 => partition_by: Vec<Expr>,
+        1 => order_by: Vec<SortKey>,
+        2 => least_piece_rows: u32,
+        3 => exchange: MotionId,
+    }
+
+    struct RangePartition {
+        0 => ranges: Ranges,
+        1 => piece: Column,
+        2 => segment: Column,
+        3 => may_part_peers: bool,
+        4 => edge_rows: u32,
+    }
+
+    struct PiecewiseWindow { 0 => window: Window, 1 => piece: Column, 2 => exchange: MotionId }
+    struct Coarsen { 0 => ranges: Ranges, 1 => coarse: Column, 2 => fractions: Vec<f64>, 3 => count_exchange: MotionId }
 
     newtype RuntimeFilterId(u16)
 

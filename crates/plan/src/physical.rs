@@ -87,6 +87,9 @@ pub enum Operator {
     /// Needs each partition whole on one site, in any order.
     Window(Window),
     PartitionTopN(PartitionTopN),
+    RangePartition(RangePartition),
+    PiecewiseWindow(PiecewiseWindow),
+    Coarsen(Coarsen),
     /// Outputs in order. With a `limit`, only that many rows are wanted.
     Sort {
         keys: Vec<SortKey>,
@@ -176,6 +179,58 @@ pub struct PartitionTopN {
     pub last_rank: u8,
     /// Whether rows that tie count as one.
     pub is_dense: bool,
+}
+
+/// How the segments cut the largest partitions into *pieces*, which are ranges of the sort keys. They choose the cuts
+/// together, from a sample of their rows. No key is volatile.
+#[derive(Clone, Debug)]
+pub struct Ranges {
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<SortKey>,
+    /// Pieces are made about this large or larger. It is at least 1.
+    pub least_piece_rows: u32,
+    /// The motion by which samples are gathered and cuts are shared.
+    pub exchange: MotionId,
+}
+
+/// On all segments: adds two `Int4` columns, for the motion and the [`PiecewiseWindow`] above it.
+#[derive(Clone, Debug)]
+pub struct RangePartition {
+    pub ranges: Ranges,
+    pub piece: Column,
+    /// It is the same for all rows of a piece, and for all rows of a partition that is not cut.
+    pub segment: Column,
+    /// Whether rows with equal keys may be in different pieces.
+    pub may_part_peers: bool,
+    /// The window's [`Window::edge_rows`]. The more there are, the fewer pieces are made.
+    pub edge_rows: u32,
+}
+
+/// On all segments: a window over rows that are where a [`RangePartition`] sent them.
+#[derive(Clone, Debug)]
+pub struct PiecewiseWindow {
+    pub window: Window,
+    pub piece: Column,
+    /// The motion by which the segments share the summaries of their pieces.
+    pub exchange: MotionId,
+}
+
+/// On all segments: adds a column that has the same percentiles in each partition as the one sort key, which is
+/// ascending. In a large partition it has far fewer distinct values.
+#[derive(Clone, Debug)]
+pub struct Coarsen {
+    pub ranges: Ranges,
+    pub coarse: Column,
+    /// The percentiles that must not change.
+    pub fractions: Vec<f64>,
+    /// The motion by which the segments add up their counts of each piece's values.
+    pub count_exchange: MotionId,
+}
+
+impl Ranges {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.expr))
+    }
 }
 
 /// A summary of a join's build keys, with which scans on its probe side drop rows that cannot match.
@@ -329,7 +384,7 @@ impl Operator {
             | Operator::Project(_)
             | Operator::Join(_)
             | Operator::Aggregate { .. }
-            | Operator::Window(_)
+            | Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_)
             | Operator::PartitionTopN(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. }

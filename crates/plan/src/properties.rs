@@ -44,6 +44,9 @@ pub enum BreakerKind {
     Aggregate,
     Sort,
     Window,
+    PiecewiseWindow,
+    RangePartition,
+    Coarsen,
 }
 
 impl Operator {
@@ -77,6 +80,10 @@ impl Operator {
             Operator::Aggregate { partial: false, .. } => breaker(BreakerKind::Aggregate),
             Operator::Sort { .. } => breaker(BreakerKind::Sort),
             Operator::Window(_) => breaker(BreakerKind::Window),
+            // These use the network only between their phase and their output.
+            Operator::PiecewiseWindow(_) => breaker(BreakerKind::PiecewiseWindow),
+            Operator::RangePartition(_) => breaker(BreakerKind::RangePartition),
+            Operator::Coarsen(_) => breaker(BreakerKind::Coarsen),
             Operator::With { sites, .. } => Properties { flow: Flow::Spool(*sites), ..plain },
             Operator::Recursive { .. } => Properties { flow: Flow::Recursive, shares_state: true, ..plain },
             Operator::Motion(_) => Properties { keeps_row_ids_local: false, shares_state: true, ..plain },

@@ -1,6 +1,7 @@
 //! Window functions that share a partitioning and an order.
 
-use expr::{Aggregate, Column, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
+use model::Type;
 
 /// Adds one column to each row for each call.
 #[derive(Clone, Debug, PartialEq)]
@@ -122,4 +123,56 @@ macro_rules! exprs {
 impl Window {
     exprs!(exprs, iter);
     exprs!(exprs_mut, iter_mut, mut);
+
+    /// If a partition can be cut along its order and computed in pieces: how many rows from each end of every other
+    /// piece that takes, besides counts and totals of the rows between. It is at least 1.
+    pub fn edge_rows(&self) -> Option<u32> {
+        let reach = self.calls.iter().try_fold(1, |most, (_, call)| Some(call.reach()?.max(most)))?;
+        u32::try_from(reach).ok()
+    }
+
+    /// Whether any result depends on which rows have equal sort keys.
+    pub fn looks_at_peers(&self) -> bool {
+        use WindowFunction::*;
+        self.calls.iter().any(|(_, WindowCall { function, frame })| match function {
+            RowNumber | Ntile(_) | Lag { .. } | Lead { .. } => false,
+            Rank | DenseRank | PercentRank | CumeDist => true,
+            FirstValue(_) | LastValue(_) | NthValue(..) | Aggregate(_) => {
+                let is_whole = frame.start == FrameBound::Unbounded && frame.end == FrameBound::Unbounded;
+                frame.units != FrameUnits::Rows && !is_whole
+                    || matches!(frame.exclusion, FrameExclusion::Group | FrameExclusion::Ties)
+            }
+        })
+    }
+}
+
+impl WindowCall {
+    /// How far into a neighbouring piece it may need single rows, if there is a limit to that.
+    fn reach(&self) -> Option<u64> {
+        use WindowFunction::*;
+        let constant = |count: &Expr| match count {
+            Expr::Literal(count, _) => u64::try_from(count.as_int()?.unsigned_abs()).ok(),
+            _ => None,
+        };
+        let Frame { units, start, end, .. } = &self.frame;
+        let of_bound = |bound: &FrameBound| match bound {
+            FrameBound::Unbounded | FrameBound::CurrentRow => Some(0),
+            FrameBound::Offset(rows) if *units == FrameUnits::Rows => Some(rows.unsigned_abs()),
+            FrameBound::Offset(_) | FrameBound::Value(_) => None,
+        };
+        let of_frame = || Some(of_bound(start)?.max(of_bound(end)?));
+        match &self.function {
+            RowNumber | Rank | DenseRank | PercentRank | CumeDist | Ntile(_) => Some(1),
+            Lag { offset, .. } | Lead { offset, .. } => constant(offset),
+            FirstValue(_) | LastValue(_) => of_frame()?.checked_add(1),
+            NthValue(_, n) => of_frame()?.checked_add(constant(n)?),
+            Aggregate(aggregate) if [start, end].contains(&&FrameBound::Unbounded) => {
+                // The totals of pieces would be rounded otherwise than a sum that takes each row in turn.
+                let is_rounded = aggregate.function == AggregateFunction::Moments
+                    || aggregate.function == AggregateFunction::Sum && matches!(aggregate.ty, Type::Float4 | Type::Float8);
+                of_frame().filter(|_| aggregate.is_decomposable() && !is_rounded)
+            }
+            Aggregate(_) => of_frame(),
+        }
+    }
 }

@@ -25,6 +25,9 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         Operator::Series { series, .. } => extended(series.columns()),
         Operator::Project(exprs) => extended(firsts(exprs)),
         Operator::Window(window) => extended(firsts(&window.calls)),
+        Operator::PiecewiseWindow(piecewise) => extended(firsts(&piecewise.window.calls)),
+        Operator::RangePartition(partition) => extended(vec![partition.piece, partition.segment]),
+        Operator::Coarsen(coarsen) => extended(vec![coarsen.coarse]),
         Operator::Join(join) => match join.kind {
             JoinKind::LeftSemi | JoinKind::LeftAnti => inputs[0].to_vec(),
             JoinKind::RightSemi | JoinKind::RightAnti => inputs[1].to_vec(),
@@ -57,6 +60,11 @@ pub fn read(operator: &Operator) -> ColumnSet {
             keys.iter().map(|key| key.id).chain(arguments).collect()
         }
         Operator::Window(window) => columns_of(window.exprs()),
+        Operator::PiecewiseWindow(piecewise) => {
+            columns_of(piecewise.window.exprs()).into_iter().chain([piecewise.piece.id]).collect()
+        }
+        Operator::RangePartition(partition) => columns_of(partition.ranges.exprs()),
+        Operator::Coarsen(coarsen) => columns_of(coarsen.ranges.exprs()),
         Operator::PartitionTopN(list) => columns_of(list.partition_by.iter().chain([&list.sort_key.expr])),
         Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
         Operator::Motion(motion) => match &motion.routing {

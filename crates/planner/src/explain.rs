@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
-use plan::physical::{FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Routing, Scan};
+use plan::physical::{Ranges, FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Routing, Scan};
 use plan::{Grid, Window, WindowFunction};
 
 use crate::{NodeActuals, Planned};
@@ -77,6 +77,11 @@ impl Writer<'_> {
                 vec![("Group Key", self.names(keys)), ("Computes", calls)]
             }
             Operator::Window(window) => self.window(window),
+            Operator::PiecewiseWindow(piecewise) => self.window(&piecewise.window),
+            Operator::RangePartition(partition) => self.ranges(&partition.ranges),
+            Operator::Coarsen(coarsen) => {
+                [self.ranges(&coarsen.ranges), vec![("Percentiles", coarsen.fractions.iter().join(", "))]].concat()
+            }
             Operator::PartitionTopN(list) => vec![
                 ("Partition By", self.list(&list.partition_by)),
                 ("Order By", self.order(std::slice::from_ref(&list.sort_key))),
@@ -141,6 +146,10 @@ impl Writer<'_> {
         let partition = self.list(&window.partition_by);
         let order = self.order(&window.order_by);
         vec![("Partition By", partition), ("Order By", order), ("Computes", calls.join(", "))]
+    }
+
+    fn ranges(&self, ranges: &Ranges) -> Details {
+        vec![("Partition By", self.list(&ranges.partition_by)), ("Order By", self.order(&ranges.order_by))]
     }
 
     fn motion(&self, motion: &Motion) -> Details {
@@ -240,6 +249,9 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
         Operator::Aggregate { partial, .. } => if *partial { "Partial Aggregate" } else { "Aggregate" }.to_owned(),
         Operator::PartitionTopN(_) => "Partition Top-N".to_owned(),
         Operator::Window(_) => "Window".to_owned(),
+        Operator::PiecewiseWindow(_) => "Piecewise Window".to_owned(),
+        Operator::RangePartition(_) => "Range Partition".to_owned(),
+        Operator::Coarsen(_) => "Coarsen".to_owned(),
         Operator::Sort { .. } => "Sort".to_owned(),
         Operator::Limit { .. } => "Limit".to_owned(),
         Operator::UnionAll { .. } => "Append".to_owned(),

@@ -87,6 +87,12 @@ impl Finisher {
                 wanted.extend(columns_of(&scan.filters));
                 scan.columns.retain(|(column, _)| wanted.contains(&column.id));
             }
+            Operator::RangePartition(partition) => partition.ranges.exchange = self.motions.take()?,
+            Operator::PiecewiseWindow(piecewise) => piecewise.exchange = self.motions.take()?,
+            Operator::Coarsen(coarsen) => {
+                coarsen.ranges.exchange = self.motions.take()?;
+                coarsen.count_exchange = self.motions.take()?;
+            }
             Operator::Motion(motion) => {
                 motion.id = self.motions.take()?;
                 if matches!(motion.routing, Routing::Broadcast) && gang != Gang::All {

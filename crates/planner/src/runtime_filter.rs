@@ -136,6 +136,9 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
         }
         Operator::Aggregate { keys, .. } if keys.contains(&column) => passed_on(),
         Operator::Window(window) if window.partition_by.contains(&column.into()) => passed_on(),
+        Operator::PiecewiseWindow(it) if it.window.partition_by.contains(&column.into()) => passed_on(),
+        Operator::RangePartition(it) if it.ranges.partition_by.contains(&column.into()) => passed_on(),
+        Operator::Coarsen(it) if it.ranges.partition_by.contains(&column.into()) => passed_on(),
         Operator::PartitionTopN(list) if list.partition_by.contains(&column.into()) => passed_on(),
         Operator::UnionAll { columns } => {
             let Some(index) = columns.iter().position(|united| *united == column) else { return Vec::new() };

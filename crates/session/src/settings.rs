@@ -125,7 +125,7 @@ const DEFINITIONS: &[Definition] = &[
 const RULE_SHORTHANDS: [(&str, &[Rule]); 5] = [
     ("ledgerline.broadcast", &[Rule::BroadcastJoin]),
     ("ledgerline.early_aggregation", &[Rule::EagerAggregation, Rule::SemiJoinDeduplication]),
-    ("ledgerline.hot_keys", &[Rule::SkewJoin, Rule::ParallelPrefixSum]),
+    ("ledgerline.hot_keys", &[Rule::SkewJoin, Rule::PiecewiseWindow]),
     ("ledgerline.runtime_filters", &[Rule::RuntimeKeyFilter, Rule::RuntimeRangeFilter]),
     ("ledgerline.speculative_subqueries", &[Rule::SpeculativeSubqueries]),
 ];

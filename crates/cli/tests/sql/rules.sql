@@ -283,10 +283,18 @@ WHERE place <= 2;
 SELECT sum(total % id) FROM (SELECT id, sum(id) OVER (PARTITION BY g) AS total FROM long) l;
 -- does not fire: window_to_aggregate
 SELECT sum(total % id) FROM (SELECT id, max(id) OVER (PARTITION BY g ORDER BY id) AS total FROM long) l;
--- fires: parallel_prefix_sum
+-- fires: piecewise_window
 SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id) AS total FROM long) l;
--- does not fire: parallel_prefix_sum
-SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDING) AS total FROM long) l;
+-- does not fire: piecewise_window
+SELECT sum(total % id) FROM (SELECT id, sum(g::float8) OVER (ORDER BY id)::bigint AS total FROM long) l;
+-- fires: weighted_percentiles
+SELECT mode() WITHIN GROUP (ORDER BY id % 1001 / 2 DESC), percentile_disc(0.4) WITHIN GROUP (ORDER BY g), sum(id) FROM long;
+-- does not fire: weighted_percentiles
+SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY g), length(string_agg(g::text, '')) FROM long;
+-- fires: percentile_coarsening
+SELECT percentile_cont(ARRAY[0, 0.3, 0.5]) WITHIN GROUP (ORDER BY id DESC), count(*) FROM long;
+-- does not fire: percentile_coarsening
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY g) FROM long;
 
 -- Scans.
 

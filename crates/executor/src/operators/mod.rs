@@ -6,6 +6,7 @@ pub(crate) mod limit;
 pub(crate) mod load;
 pub(crate) mod motion;
 pub(crate) mod partition_top_n;
+pub mod ranges;
 mod rejects;
 pub(crate) mod rowwise;
 pub(crate) mod seen;

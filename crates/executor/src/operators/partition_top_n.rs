@@ -12,6 +12,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
+use expr::SortKey;
 use memory::Reservation;
 use model::{Batch, Layout, Result};
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use crate::operator::{Setup, Transform, Writer};
 use crate::operators::aggregate::Groups;
 use crate::operators::rowwise::keep;
 use crate::rowset::block::no_rows;
-use crate::rowset::key::{Key, KeyValues};
+use crate::rowset::key::{Key, Order};
 use crate::rowset::may_hold;
 use crate::rowset::projection::Projection;
 use crate::rowset::spool::SpoolWriter;
@@ -128,32 +129,8 @@ impl TopNTable {
 }
 
 fn scores(column: &ArrayRef, plan: &PartitionTopN) -> Result<Vec<i64>> {
-    let Key { values, nulls } = Key::new(column)?;
-    let prefix = |string: &[u8]| {
-        let mut word = [0; 8];
-        word.iter_mut().zip(string).for_each(|(to, from)| *to = *from);
-        i64::from_be_bytes(word) ^ i64::MIN
-    };
-    let mut scores: Vec<i64> = match values {
-        KeyValues::Bytes(strings) => strings.iter().map(|string| string.map_or(0, prefix)).collect(),
-        KeyValues::Lanes(lanes) => match &lanes[..] {
-            [high, low] => {
-                let clamped = |(&high, &low): (&i64, &i64)| match high {
-                    ..0 => i64::MIN,
-                    0 => low,
-                    _ => i64::MAX,
-                };
-                high.iter().zip(low).map(clamped).collect()
-            }
-            _ => lanes[0].to_vec(),
-        },
-    };
-    if plan.sort_key.descending {
-        scores.iter_mut().for_each(|score| *score = !*score);
-    }
-    let for_null = if plan.sort_key.nulls_first { i64::MIN } else { i64::MAX };
-    nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| scores[row] = for_null));
-    Ok(scores)
+    let SortKey { descending, nulls_first, .. } = plan.sort_key;
+    Ok(Key::new(column)?.scores(Order { column: 0, descending, nulls_first }))
 }
 
 struct Worker {

@@ -89,6 +89,35 @@ impl Key {
         if order.descending { ascending.reverse() } else { ascending }
     }
 
+    /// A number for each row, which never falls as rows rise in this order. Rows that differ may have the same.
+    pub fn scores(&self, order: Order) -> Vec<i64> {
+        let prefix = |string: &[u8]| {
+            let mut word = [0; 8];
+            word.iter_mut().zip(string).for_each(|(to, from)| *to = *from);
+            i64::from_be_bytes(word) ^ i64::MIN
+        };
+        let mut scores: Vec<i64> = match &self.values {
+            KeyValues::Bytes(strings) => strings.iter().map(|string| string.map_or(0, prefix)).collect(),
+            KeyValues::Lanes(lanes) => match &lanes[..] {
+                [high, low] => {
+                    let clamped = |(&high, &low): (&i64, &i64)| match high {
+                        ..0 => i64::MIN,
+                        0 => low,
+                        _ => i64::MAX,
+                    };
+                    high.iter().zip(low).map(clamped).collect()
+                }
+                _ => lanes[0].to_vec(),
+            },
+        };
+        if order.descending {
+            scores.iter_mut().for_each(|score| *score = !*score);
+        }
+        let for_null = if order.nulls_first { i64::MIN } else { i64::MAX };
+        self.nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| scores[row] = for_null));
+        scores
+    }
+
     /// For each row but the first, whether it differs from the row before it. NULL does not differ from NULL.
     pub fn changes(&self, rows: usize) -> BooleanBuffer {
         let pairs = rows - 1;

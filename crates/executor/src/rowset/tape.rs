@@ -243,7 +243,7 @@ impl Splitter {
 }
 
 /// A tape that is being written.
-struct Recording {
+pub struct Recording {
     rows: usize,
     partitions: Vec<usize>,
     layouts: Vec<Layout>,
@@ -263,7 +263,12 @@ impl Recording {
         Self { rows: 0, partitions, layouts, batches, file: None, written, largest_block, longest_string, reservation }
     }
 
-    fn append(&mut self, batch: Batch, memory: &Account) -> Result<()> {
+    pub fn of_one_partition(memory: &Account) -> Self {
+        Self { partitions: vec![0], ..Self::new(memory) }
+    }
+
+    /// The batch's last column must be the one for [`starts_peers`].
+    pub fn append(&mut self, batch: Batch, memory: &Account) -> Result<()> {
         if batch.rows() == 0 {
             return Ok(());
         }
@@ -300,7 +305,8 @@ impl Recording {
         self.written.capacity() * size_of::<(usize, u64)>()
     }
 
-    fn finish(mut self, cursors: usize) -> Result<Tape> {
+    /// `cursors` is how many blocks the tape's readers may hold.
+    pub fn finish(mut self, cursors: usize) -> Result<Tape> {
         let (mut block_starts, blocks): (Vec<usize>, _) = if let Some(file) = self.file.take() {
             self.reservation.require(self.index_bytes() + (CACHED_BLOCKS + cursors) * self.largest_block)?;
             let (starts, positions) = self.written.into_iter().unzip();

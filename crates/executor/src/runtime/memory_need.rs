@@ -8,7 +8,7 @@ use plan::physical::{Gang, Node, Operator, Plan};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
-use crate::operators::{aggregate, join, partition_top_n, sort, window};
+use crate::operators::{aggregate, join, partition_top_n, ranges, sort, window};
 use crate::runtime::phases::{self, Sink};
 
 /// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
@@ -94,6 +94,12 @@ impl Sizer {
                 (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node))
             }
             Flow::Breaker(BreakerKind::Sort) => (self.bytes(node, gang, INDEX_BYTES), sort::minimum_memory(node)),
+            Flow::Breaker(BreakerKind::RangePartition | BreakerKind::Coarsen) => {
+                (self.bytes(&node.inputs[0], gang, 0), ranges::MINIMUM_BYTES)
+            }
+            Flow::Breaker(BreakerKind::PiecewiseWindow) => {
+                (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node) + ranges::MINIMUM_BYTES)
+            }
             Flow::Breaker(BreakerKind::Window) => {
                 (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node))
             }
@@ -133,7 +139,7 @@ impl Sizer {
             Operator::Join(_)
             | Operator::Aggregate { partial: false, .. }
             | Operator::Sort { .. }
-            | Operator::Window(_)
+            | Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_)
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }

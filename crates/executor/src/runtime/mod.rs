@@ -6,6 +6,7 @@
 //! 4. [`pipeline`]: how a subtree becomes one stream of batches for each worker.
 
 mod clustered;
+mod collective;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;

@@ -22,6 +22,7 @@
 //! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
 //! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it.
+//! - So are the reports of a [`crate::operator::Collective`], once a segment has filled it.
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.

@@ -16,8 +16,8 @@ use plan::logical::CteId;
 use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, RuntimeFilterId};
 use tokio::sync::mpsc;
 
-use crate::operator::{Breaker, Writer};
-use crate::operators::{aggregate, join, motion, sort, window};
+use crate::operator::{Breaker, Collective, Writer};
+use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
@@ -183,14 +183,22 @@ impl Run {
             }
             Sink::Breaker(node, kind) => {
                 let setup = self.local.setup(node, width);
-                let breaker = match kind {
-                    BreakerKind::Sort => sort::sort(node, &setup)?,
-                    BreakerKind::Window => window::window(node, &setup)?,
-                    BreakerKind::Aggregate => aggregate::complete(node, &setup)?,
+                let collective = |it: Arc<dyn Collective>| (it.clone() as Arc<dyn Breaker>, Some(it));
+                let (breaker, collective) = match kind {
+                    BreakerKind::Sort => (sort::sort(node, &setup)?, None),
+                    BreakerKind::Window => (window::window(node, &setup)?, None),
+                    BreakerKind::PiecewiseWindow => collective(window::piecewise_window(node, &setup)?),
+                    BreakerKind::RangePartition => collective(ranges::partition::range_partition(node, &setup)?),
+                    BreakerKind::Coarsen => collective(ranges::coarsen::coarsen(node, &setup)?),
+                    BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
                 let workers = workers.into_iter().map(coalesce).collect();
                 let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
+                let breaker = match collective {
+                    Some(collective) => self.run_rounds(node, collective, workers).await?,
+                    None => breaker,
+                };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
             }
             Sink::Spool(node) => {
@@ -242,7 +250,7 @@ impl Run {
     }
 
     /// The calling task is the first worker, so that a small pipeline wakes no other thread.
-    async fn run_workers<T: Send + 'static>(
+    pub async fn run_workers<T: Send + 'static>(
         &self,
         workers: Vec<impl Future<Output = Result<T>> + Send + 'static>,
     ) -> Result<Vec<T>> {

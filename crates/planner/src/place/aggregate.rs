@@ -29,13 +29,13 @@ pub struct LocalGroups {
     pub table: Volume,
 }
 
-struct Grouping<'a> {
-    keys: &'a [Column],
-    aggregates: &'a [(Column, Aggregate)],
-    input: &'a Profile,
-    input_width: f64,
-    output: &'a Profile,
-    home: Sites,
+pub(super) struct Grouping<'a> {
+    pub keys: &'a [Column],
+    pub aggregates: &'a [(Column, Aggregate)],
+    pub input: &'a Profile,
+    pub input_width: f64,
+    pub output: &'a Profile,
+    pub home: Sites,
 }
 
 impl Planner<'_> {
@@ -61,7 +61,7 @@ impl Planner<'_> {
         let input_width = input.width_of(wanted);
         let grouping =
             Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
-        let mut candidates = paths.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
+        let mut candidates = paths.into_iter().flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping))).collect_vec();
         if let Some(Combination { combining, repairs, .. }) = &early {
             let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
             let grouped = aggregated.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
@@ -70,7 +70,7 @@ impl Planner<'_> {
         Ok(Choices::new(output, candidates))
     }
 
-    fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
+    pub(super) fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
         let Grouping { keys, aggregates, input_width, output, .. } = *grouping;
         let same_on_every_copy = aggregates.iter().all(|(_, aggregate)| is_repeatable(aggregate))
             && keys.iter().all(|key| equal_means_same(key.ty));

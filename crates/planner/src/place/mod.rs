@@ -13,7 +13,8 @@ mod join_tree;
 mod leaves;
 mod motion;
 mod order;
-mod running;
+mod percentiles;
+mod ranges;
 mod totals;
 mod union;
 mod window;
@@ -50,9 +51,6 @@ pub struct Planner<'a> {
     definitions: Vec<cte::Definition>,
     /// The CTEs whose rows change with each round of a recursion that is being planned.
     changing: Vec<CteId>,
-    /// Whether the planner is inside a window that was already cut into pieces, and must not cut it again. See
-    /// [`running`].
-    is_in_pieces: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
 }
@@ -80,7 +78,6 @@ pub fn place(
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
-        is_in_pieces: false,
         has_partial_copies,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;

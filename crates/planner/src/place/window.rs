@@ -1,4 +1,4 @@
-//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::running)
+//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::ranges)
 //! or needs only its [totals](super::totals).
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
@@ -26,11 +26,6 @@ const LEAST_TOP_N_ROWS: f64 = 10_000.0;
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
     pub(super) fn window(&mut self, input: Logical, window: Window, filter: &Expr) -> Result<Choices> {
-        if last_wanted_rank(&window, filter).is_none()
-            && let Some(choices) = self.window_in_pieces(&input, &window)?
-        {
-            return Ok(choices);
-        }
         let outputs = input.outputs();
         let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;
@@ -50,11 +45,19 @@ impl Planner<'_> {
 
         let mut placed = Vec::new();
         let mut apart = Vec::new();
-        for path in paths.into_iter().map(|path| self.pin(self.fit_to_evaluate(path, window.exprs()))) {
+        let mut computed = Vec::new();
+        let last_rank = last_wanted_rank(&window, filter);
+        for path in paths {
+            let path = self.pin(self.fit_to_evaluate(path, window.exprs()));
+            if last_rank.is_none()
+                && let Some(piecewise) = self.piecewise_window(&path, &window, largest_share, width)
+            {
+                computed.push(piecewise);
+                continue;
+            }
             let serves = path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread);
             if serves { placed.push(path) } else { apart.push(path) }
         }
-        let last_rank = last_wanted_rank(&window, filter);
         let wanted = partitions * last_rank.unwrap_or(i64::MAX) as f64;
         // A scan in the order of the partitions is ranked a range at a time, if the window reads it directly.
         let is_clustered = key_profiles.iter().any(|key| key.clustering > 0.5);
@@ -84,14 +87,13 @@ impl Planner<'_> {
                 placed.push(self.redistribute(path, hash_keys.clone(), HotKeys::None, width));
             }
         }
-        let computed = placed.into_iter().map(|path| {
+        computed.extend(placed.into_iter().map(|path| {
             let rows = path.rows;
             let share = self.cluster.share(path.locus.sites).max(largest_share);
             let path = partition_top_n(self, path, wanted);
             let cost = cost::sort(Volume { rows: path.rows * share, width });
             path.then(Operator::Window(window.clone()), rows, cost)
-        });
-        let computed = computed.collect();
+        }));
         for (column, call) in &window.calls {
             if is_rank(&call.function) {
                 profile.add_ordinal(*column, profile.rows / partitions);

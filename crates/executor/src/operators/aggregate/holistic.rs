@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
-use arrow::datatypes::{Float64Type, IntervalMonthDayNanoType};
+use arrow::datatypes::{Float64Type, Int64Type, IntervalMonthDayNanoType};
 use memory::{Account, Reservation};
 use model::{Batch, Interval, Layout, Result, SqlError, SqlState};
 
@@ -40,9 +40,11 @@ pub enum Summary {
         value: usize,
         fraction: usize,
         interpolates: bool,
+        weight: Option<usize>,
     },
     Mode {
         value: usize,
+        weight: Option<usize>,
     },
 }
 
@@ -59,10 +61,10 @@ impl Summary {
             Self::Concatenation { value, delimiter, distinct, layout } => {
                 Box::new(Concatenating { value, delimiter, distinct, results: Concatenation::new(layout, memory) })
             }
-            Self::Percentile { value, fraction, interpolates } => {
-                Box::new(Percentile { value, fraction, interpolates, counts: vec![0; groups] })
+            Self::Percentile { value, fraction, interpolates, weight } => {
+                Box::new(Percentile { value, fraction, interpolates, weight, counts: vec![0; groups] })
             }
-            Self::Mode { value } => Box::new(Mode { value, run: (NOWHERE, 0), longest: vec![(NOWHERE, 0); groups] }),
+            Self::Mode { value, weight } => Box::new(Mode { value, weight, run: (NOWHERE, 0), longest: vec![(NOWHERE, 0); groups] }),
         })
     }
 }
@@ -180,6 +182,7 @@ impl HolisticAggregate for Concatenating {
 
 struct Mode {
     value: usize,
+    weight: Option<usize>,
     /// Where the current run of equal values starts, and its length so far.
     run: (usize, usize),
     longest: Vec<(usize, usize)>,
@@ -188,8 +191,10 @@ struct Mode {
 impl HolisticAggregate for Mode {
     fn add(&mut self, block: &Batch, start: usize, ids: &[u32]) -> Result<()> {
         let values = block.column(self.value);
+        let weights = self.weight.map(|weight| row_weights(block, weight));
         for (row, (&group, is_new)) in ids.iter().zip(starts_peers(block)).enumerate() {
-            self.run = if is_new { (start + row, 1) } else { (self.run.0, self.run.1 + 1) };
+            let weight = weights.map_or(1, |weights| weights[row] as usize);
+            self.run = if is_new { (start + row, weight) } else { (self.run.0, self.run.1 + weight) };
             let longest = &mut self.longest[group as usize];
             if self.run.1 > longest.1 && values.is_valid(row) {
                 *longest = self.run;
@@ -207,13 +212,47 @@ struct Percentile {
     value: usize,
     fraction: usize,
     interpolates: bool,
+    /// The column that says how many values each row stands for. Without it, each stands for one.
+    weight: Option<usize>,
     /// Each group's values that are not NULL.
     counts: Vec<usize>,
+}
+
+fn row_weights(block: &Batch, column: usize) -> &[i64] {
+    block.column(column).as_primitive::<Int64Type>().values()
+}
+
+impl Percentile {
+    /// Where the value of this rank is on the tape, in the group that begins at `start`.
+    fn position(&self, tape: &Tape, start: usize, rank: usize) -> Result<usize> {
+        let Some(weight) = self.weight else { return Ok(start + rank) };
+        let mut position = start;
+        let mut passed = 0;
+        loop {
+            let block = tape.block_of(position);
+            let first = position - tape.block_rows(block).start;
+            for &weight in &row_weights(&tape.block(block)?, weight)[first..] {
+                passed += weight as usize;
+                if passed > rank {
+                    return Ok(position);
+                }
+                position += 1;
+            }
+        }
+    }
 }
 
 impl HolisticAggregate for Percentile {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
         let nulls = block.column(self.value).nulls();
+        if let Some(weight) = self.weight {
+            for (row, (&group, &weight)) in ids.iter().zip(row_weights(block, weight)).enumerate() {
+                if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
+                    self.counts[group as usize] += weight as usize;
+                }
+            }
+            return Ok(());
+        }
         let mut start = 0;
         for group in ids.chunk_by(|a, b| a == b) {
             let missing = nulls.map_or(0, |nulls| nulls.slice(start, group.len()).null_count());
@@ -237,8 +276,8 @@ impl HolisticAggregate for Percentile {
                 }
                 fraction => fraction.and_then(|fraction| percentile_place(fraction, self.interpolates, count)),
             };
-            below.push(place.map_or(NOWHERE, |place| start + place.floor() as usize));
-            above.push(place.map_or(NOWHERE, |place| start + place.ceil() as usize));
+            below.push(place.map_or(Ok(NOWHERE), |place| self.position(tape, start, place.floor() as usize))?);
+            above.push(place.map_or(Ok(NOWHERE), |place| self.position(tape, start, place.ceil() as usize))?);
             weights.push(place.map_or(0.0, f64::fract));
         }
         let below = tape.gather(self.value, &below)?;

@@ -32,7 +32,7 @@ use expr::{Aggregate, Column, Expr};
 use model::{Batch, Result, Rule, SqlError};
 use plan::physical::{Node, Operator};
 
-pub(crate) use self::accumulator::counted_rows;
+pub(crate) use self::accumulator::{GroupIds, accumulator, counted_rows};
 use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;

@@ -6,10 +6,12 @@
 //! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
 //! receivers there are. In a large cluster they borrow a few times that, while it is spare.
 
+mod all_gather;
 mod in_step;
 mod receive;
 mod route;
 mod send;
 
+pub use all_gather::all_gather;
 pub use receive::receive;
 pub use send::{relay, send};

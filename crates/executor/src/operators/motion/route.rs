@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{AsArray, Int16Array};
+use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
 use expr::{ColumnId, Context, Evaluator};
 use model::distribution::{hash_rows, segments_of};
@@ -149,12 +149,12 @@ impl Destination {
                 Ok(vec![segment as u16; batch.rows()])
             }
             Rule::Explicit { column } => {
-                let target = |segment: Option<i32>| {
-                    let segment = segment.and_then(|segment| u16::try_from(segment).ok());
-                    let segment = segment.filter(|&segment| segment < self.segments);
-                    segment.ok_or_else(|| SqlError::internal("a row names a segment that does not exist"))
-                };
-                batch.column(*column).as_primitive::<Int32Type>().iter().map(target).collect()
+                let named = batch.column(*column).as_primitive::<Int32Type>();
+                let greatest = named.values().iter().fold(0, |greatest, &segment| greatest.max(segment as u32));
+                if named.null_count() > 0 || greatest >= self.segments.into() {
+                    return Err(SqlError::internal("a row names a segment that does not exist"));
+                }
+                Ok(named.values().iter().map(|&segment| segment as u16).collect())
             }
         }
     }

@@ -19,6 +19,7 @@ use plan::physical::{Node, Operator};
 
 use self::external::{LEAST_MERGE_BYTES, LEAST_RUN_BYTES, Sorted, Sorter};
 pub use self::merge::{MergeStep, Merger};
+pub(crate) use self::permutation::sorted_positions;
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;

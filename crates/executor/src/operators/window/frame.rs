@@ -181,6 +181,11 @@ impl FrameRule {
             || [self.start, self.end].iter().any(|edge| matches!(edge, Edge::Peers | Edge::Groups(_)))
     }
 
+    /// Whether frames start at their partition's first row, and whether they end at its last.
+    pub fn open_edges(&self) -> [bool; 2] {
+        [self.start, self.end].map(|edge| matches!(edge, Edge::Partition))
+    }
+
     /// The most rows that a frame can have, if the rule alone says.
     pub fn most_rows(&self) -> Option<usize> {
         let (Edge::Rows(start), Edge::Rows(end)) = (self.start, self.end) else { return None };

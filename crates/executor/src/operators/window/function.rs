@@ -15,10 +15,22 @@ use plan::{WindowCall, WindowFunction};
 use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
 use super::slider::{FrameAggregate, Inputs};
 use crate::operators::aggregate::fold::Signature;
-use crate::operators::aggregate::{Concatenation, guarded};
+use crate::operators::aggregate::{Concatenation, GroupIds, accumulator, guarded};
 use crate::rowset::key::{Order, as_bytes};
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{Cursor, NOWHERE, Tape};
+
+/// What a tape lacks of its one partition, when that is [cut into pieces](super::pieces). A whole partition lacks nothing.
+#[derive(Default)]
+pub struct Omitted {
+    /// How many of the rows before those that are computed are not on the tape, and how many of those after.
+    pub rows_before: usize,
+    pub rows_after: usize,
+    /// All the groups of peers before the rows that are computed, on the tape or not.
+    pub peer_groups_before: usize,
+    /// For each call, one value: its aggregate over the rows that are in every frame and not on the tape.
+    pub totals: Vec<Option<ArrayRef>>,
+}
 
 /// A call, with its arguments as columns of the tape.
 #[derive(Clone)]
@@ -152,8 +164,39 @@ impl Call {
         2 * tape.longest_string() * largest_partition.min(frame_rows)
     }
 
-    /// Makes it ready for the first row of a tape.
-    pub fn start(&self, memory: &Account) -> Result<Evaluation> {
+    /// The fold of a call whose frames may take in whole pieces, and whether they take those before and those after.
+    fn open_fold(&self) -> Option<(Signature, Inputs, [bool; 2])> {
+        let Function::Fold(signature, inputs) = self.function else { return None };
+        let open_edges = self.frame?.open_edges();
+        open_edges.contains(&true).then_some((signature, inputs, open_edges))
+    }
+
+    /// Whether each piece must report this call's aggregate over its interior.
+    pub fn has_total(&self) -> bool {
+        self.open_fold().is_some()
+    }
+
+    pub fn start_total(&self) -> Option<Result<Box<dyn FrameAggregate>>> {
+        self.open_fold().map(|(signature, inputs, _)| signature.build(inputs))
+    }
+
+    /// Combines the totals that the pieces before and after one have reported, as far as its frames take them in.
+    pub fn omitted_total(&self, before: &ArrayRef, after: &ArrayRef) -> Result<Option<ArrayRef>> {
+        let Some((signature, _, open_edges)) = self.open_fold() else { return Ok(None) };
+        let sides = [before, after].into_iter().zip(open_edges);
+        let taken: Vec<_> = sides.filter(|(totals, is_open)| *is_open && !totals.is_empty()).collect();
+        if taken.is_empty() {
+            return Ok(None);
+        }
+        let mut combined = accumulator(signature.combining())?;
+        for (totals, _) in taken {
+            combined.update(GroupIds { ids: None, rows: totals.len(), groups: 1 }, Some(totals), None);
+        }
+        combined.finish(1).map(Some)
+    }
+
+    /// Makes it ready for the first row of a tape. `total` is its [`Self::omitted_total`].
+    pub fn start(&self, total: Option<ArrayRef>, memory: &Account) -> Result<Evaluation> {
         let aggregate: Option<Box<dyn FrameAggregate>> = match self.function {
             Function::Fold(signature, inputs) => Some(signature.build(inputs)?),
             Function::Concatenation { inputs, value, delimiter } => {
@@ -162,7 +205,7 @@ impl Call {
             }
             _ => None,
         };
-        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate })
+        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate, total })
     }
 }
 
@@ -171,27 +214,32 @@ pub struct Evaluation {
     call: Call,
     frames: Option<FrameFinder>,
     aggregate: Option<Box<dyn FrameAggregate>>,
+    total: Option<ArrayRef>,
 }
 
 impl Evaluation {
     /// Each stretch must follow the last.
-    pub fn compute(&mut self, stretch: &Stretch) -> Result<ArrayRef> {
+    pub fn compute(&mut self, stretch: &Stretch, omitted: &Omitted) -> Result<ArrayRef> {
         let Stretch { tape, positions, partitions, peers, .. } = stretch;
         let frames = self.frames.as_mut().map_or(Ok(Vec::new()), |frames| frames.find(stretch))?;
-        let place = |(row, start): (usize, &usize)| (row - start + 1) as i64;
-        let fraction = |part: usize, whole: usize| part as f64 / whole.max(1) as f64;
+        let place = |(row, start): (usize, &usize)| (omitted.rows_before + row - start + 1) as i64;
+        let fraction = |part: usize, whole: usize| {
+            (omitted.rows_before + part) as f64 / (omitted.rows_before + whole + omitted.rows_after).max(1) as f64
+        };
         let both = || peers.iter().zip(partitions.iter());
         match self.call.function {
             Function::RowNumber => Ok(self.integers(positions.clone().zip(&partitions.starts).map(place).collect())),
             Function::Rank => {
                 Ok(self.integers(peers.starts.iter().copied().zip(&partitions.starts).map(place).collect()))
             }
-            Function::DenseRank => Ok(self.integers(stretch.dense_ranks.clone())),
+            Function::DenseRank => {
+                Ok(self.integers(stretch.dense_ranks.iter().map(|rank| rank + omitted.peer_groups_before as i64).collect()))
+            }
             Function::PercentRank => {
                 Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1))))
             }
             Function::CumeDist => Ok(floats(both().map(|(peers, all)| fraction(peers.end - all.start, all.len())))),
-            Function::Ntile(tiles) => ntile(tiles, stretch),
+            Function::Ntile(tiles) => ntile(tiles, stretch, omitted),
             Function::Neighbour { value, direction, offset, default } => {
                 neighbour(value, direction, &offset.of_rows(stretch)?, default, stretch)
             }
@@ -201,7 +249,11 @@ impl Evaluation {
                 tape.gather(value, &(0..positions.len()).map(last).collect::<Vec<_>>())
             }
             Function::Fold(..) | Function::Concatenation { .. } => {
-                self.aggregate.as_mut().expect("an aggregate was started").compute(tape, &frames)
+                let results = self.aggregate.as_mut().expect("an aggregate was started").compute(tape, &frames)?;
+                match (&self.total, &self.call.function) {
+                    (Some(total), Function::Fold(signature, _)) => add_total(*signature, &results, total),
+                    _ => Ok(results),
+                }
             }
         }
     }
@@ -210,6 +262,17 @@ impl Evaluation {
         debug_assert_eq!(self.call.result, Layout::I64);
         Arc::new(Int64Array::from(values))
     }
+}
+
+/// Combines each result with the one value of `total`.
+fn add_total(signature: Signature, results: &ArrayRef, total: &ArrayRef) -> Result<ArrayRef> {
+    let rows = results.len();
+    let ids: Vec<u32> = (0..rows as u32).collect();
+    let mut combined = accumulator(signature.combining())?;
+    for values in [&model::copying::take(total, &UInt32Array::from_value(0, rows))?, results] {
+        combined.update(GroupIds { ids: Some(&ids), rows, groups: rows }, Some(values), None);
+    }
+    combined.finish(rows)
 }
 
 fn floats(values: impl Iterator<Item = f64>) -> ArrayRef {
@@ -221,17 +284,18 @@ fn not_positive(state: SqlState, function: &str) -> SqlError {
 }
 
 /// The number of tiles is taken from each partition's first row. Rows left over go one each to the first tiles.
-fn ntile(tiles: Count, stretch: &Stretch) -> Result<ArrayRef> {
+fn ntile(tiles: Count, stretch: &Stretch, omitted: &Omitted) -> Result<ArrayRef> {
     let Stretch { tape, positions, partitions, .. } = stretch;
     let tiles = tiles.values(positions.len(), |column| tape.gather(column, &partitions.starts))?;
     if tiles.iter().flatten().any(|tiles| tiles <= 0) {
         return Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTILE, "ntile"));
     }
     let tile = |((position, partition), &tiles): ((usize, Range<usize>), &i32)| {
-        let row = position - partition.start;
+        let row = omitted.rows_before + position - partition.start;
+        let rows = omitted.rows_before + partition.len() + omitted.rows_after;
         let tiles = tiles.max(1) as usize;
-        let size = partition.len() / tiles;
-        let larger = partition.len() % tiles;
+        let size = rows / tiles;
+        let larger = rows % tiles;
         1 + if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size } as i32
     };
     let values = positions.clone().zip(partitions.iter()).zip(tiles.values()).map(tile).collect();

@@ -3,15 +3,18 @@
 //! Writers scatter rows into [`Buckets`] by their partition. Each reader takes a bucket, sorts it, and cuts it
 //! into [tapes](crate::rowset::tape) of whole partitions. Along a tape it goes a stretch of rows at a time: it
 //! finds their [frames](frame), and then each [function] makes its column. Every step spills, so a thousand
-//! partitions in one batch and one partition on disk go through the same code.
+//! partitions in one batch and one partition on disk go through the same code. So do the [`pieces`] of a partition
+//! that many segments share.
 
 mod frame;
 mod function;
+mod pieces;
 mod slider;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use expr::Column;
@@ -20,35 +23,43 @@ use model::{Batch, Result, SqlError};
 use plan::physical::{Node, Operator};
 
 use self::frame::{PeerTracker, Stretch};
-use self::function::{Call, Evaluation};
+use self::function::{Call, Evaluation, Omitted};
+pub use self::pieces::piecewise_window;
 use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
 use crate::operators::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
+use crate::rowset::columns::ids;
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
 
 pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
-    Ok(prepare(node, setup)?)
+    Ok(prepare(node, spec_of(node)?, None, setup)?)
 }
 
 /// Makes one worker's window operator for input that arrives in parts of whole partitions. It sorts each part alone.
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
-    let window = prepare(node, setup)?;
-    Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader { window, bucket: None, pass: None } }))
+    let window = prepare(node, spec_of(node)?, None, setup)?;
+    Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window) }))
 }
 
-fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
+fn spec_of(node: &Node) -> Result<&plan::Window> {
     let Operator::Window(spec) = &node.operator else { return Err(SqlError::internal("not a window")) };
-    let carried = carried_columns(node, spec);
+    Ok(spec)
+}
+
+/// `first_on_tape` is a column of the input that the tapes are to start with.
+fn prepare(node: &Node, spec: &plan::Window, first_on_tape: Option<Column>, setup: &Setup) -> Result<Arc<Window>> {
+    let mut carried = carried_columns(node, spec);
+    carried.extend(first_on_tape);
     let mut to_sort = Projection::of_columns(&carried, node.inputs[0].column_ids(), &setup.context)?;
     let partition = spec.partition_by.iter().map(|key| to_sort.add(key)).collect::<Result<Vec<_>>>()?;
     let mut sorted_columns = to_sort.types().count();
     let peers = Order::of_keys(&spec.order_by, &mut to_sort)?;
     let mut partitioning = Partitioning { partition: partition.iter().copied().map(Order::ascending).collect(), peers };
 
-    let mut to_tape = Projection::new(carried.iter().map(|column| column.id).collect(), &setup.context);
+    let mut to_tape = Projection::of_columns(first_on_tape.as_slice(), ids(&carried), &setup.context)?;
     let mut calls = Vec::new();
     let mut outputs = Vec::new();
     for column in &node.columns {
@@ -123,9 +134,12 @@ impl Window {
         Sorter::new(self.order.clone(), None, &self.setup, self.setup.workers.max(2))
     }
 
+    fn cursors(&self) -> usize {
+        self.calls.iter().map(Call::cursors).sum()
+    }
+
     fn split(&self, sorter: Sorter) -> Result<Bucket> {
-        let cursors = self.calls.iter().map(Call::cursors).sum();
-        let splitter = Splitter::new(self.partitioning.clone(), cursors, &self.setup.memory);
+        let splitter = Splitter::new(self.partitioning.clone(), self.cursors(), &self.setup.memory);
         let sorted = sorter.finish_grouped(self.partitioning.partition.len(), self.sorted_columns)?;
         Ok(Bucket::Splitting(Box::new(sorted), splitter))
     }
@@ -137,7 +151,7 @@ impl Breaker for Window {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        Ok(Box::new(WindowReader { window: self, bucket: None, pass: None }))
+        Ok(Box::new(WindowReader::new(self)))
     }
 }
 
@@ -156,10 +170,10 @@ impl Writer for WindowWriter {
     }
 }
 
-struct WindowReader {
+/// One worker's tapes, from the buckets that it takes.
+struct Tapes {
     window: Arc<Window>,
     bucket: Option<Bucket>,
-    pass: Option<Pass>,
 }
 
 enum Bucket {
@@ -167,41 +181,56 @@ enum Bucket {
     Splitting(Box<Sorted>, Splitter),
 }
 
-impl WindowReader {
-    /// Does a batch's worth of work on a bucket. Returns what is left of it, and perhaps a tape.
-    fn advance(&self, bucket: Bucket) -> Result<(Option<Bucket>, Option<Tape>)> {
-        let Window { to_tape, carried, .. } = &*self.window;
-        match bucket {
-            Bucket::Sorting(mut rows, mut sorter) => match rows.next().transpose()? {
-                Some(batch) => sorter.push(&batch).map(|()| (Some(Bucket::Sorting(rows, sorter)), None)),
-                None => Ok((Some(self.window.split(sorter)?), None)),
-            },
-            Bucket::Splitting(mut sorted, mut splitter) => {
-                let tape = match sorted.next()? {
-                    None => return Ok((None, splitter.finish()?)),
-                    Some(rows) if rows.rows() == 0 => None,
-                    Some(rows) => splitter.push(&rows, to_tape.apply(&rows.project(carried))?)?,
-                };
-                Ok((Some(Bucket::Splitting(sorted, splitter)), tape))
+impl Tapes {
+    fn new(window: Arc<Window>) -> Self {
+        Self { window, bucket: None }
+    }
+
+    /// Does a batch's worth of work, which may complete a tape. Returns `None` when there is none left to do.
+    fn next(&mut self) -> Result<Option<Option<Tape>>> {
+        let window = &*self.window;
+        let mut tape = None;
+        self.bucket = match self.bucket.take() {
+            None => {
+                let Some(rows) = window.buckets.claim()? else { return Ok(None) };
+                Some(Bucket::Sorting(rows, window.sorter()))
             }
-        }
+            Some(Bucket::Sorting(mut rows, mut sorter)) => match rows.next().transpose()? {
+                Some(batch) => sorter.push(&batch).map(|()| Some(Bucket::Sorting(rows, sorter)))?,
+                None => Some(window.split(sorter)?),
+            },
+            Some(Bucket::Splitting(mut sorted, mut splitter)) => {
+                let Some(rows) = sorted.next()? else { return splitter.finish().map(Some) };
+                if rows.rows() > 0 {
+                    tape = splitter.push(&rows, window.to_tape.apply(&rows.project(&window.carried))?)?;
+                }
+                Some(Bucket::Splitting(sorted, splitter))
+            }
+        };
+        Ok(Some(tape))
+    }
+}
+
+struct WindowReader {
+    tapes: Tapes,
+    pass: Option<Pass>,
+}
+
+impl WindowReader {
+    fn new(window: Arc<Window>) -> Self {
+        Self { tapes: Tapes::new(window), pass: None }
     }
 }
 
 impl Reader for WindowReader {
     fn next(&mut self) -> Result<Option<Batch>> {
-        let window = &*self.window;
         if self.pass.is_none() {
-            let Some(bucket) = self.bucket.take() else {
-                self.bucket = window.buckets.claim()?.map(|rows| Bucket::Sorting(rows, window.sorter()));
-                return Ok(self.bucket.is_some().then(no_rows));
-            };
-            let (bucket, tape) = self.advance(bucket)?;
-            (self.bucket, self.pass) = (bucket, tape.map(|tape| Pass::new(tape, window)).transpose()?);
+            let Some(tape) = self.tapes.next()? else { return Ok(None) };
+            self.pass = tape.map(|tape| Pass::over_all(tape, &self.tapes.window)).transpose()?;
         }
         let Some(pass) = &mut self.pass else { return Ok(Some(no_rows())) };
-        let rows = pass.next(window)?;
-        self.pass.take_if(|pass| pass.position == pass.tape.rows());
+        let rows = pass.next(&self.tapes.window)?;
+        self.pass.take_if(|pass| pass.is_over());
         Ok(Some(rows))
     }
 }
@@ -213,13 +242,13 @@ struct WindowParts {
 
 impl InParts for WindowParts {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        self.reader.window.to_sort.apply_in_pieces(batch, |rows| self.sorter.push(&rows))
+        self.reader.tapes.window.to_sort.apply_in_pieces(batch, |rows| self.sorter.push(&rows))
     }
 
     fn end_part(&mut self) -> Result<()> {
-        debug_assert!(self.reader.bucket.is_none(), "the previous part's rows must all have been read");
-        let window = &self.reader.window;
-        self.reader.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
+        debug_assert!(self.reader.tapes.bucket.is_none(), "the previous part's rows must all have been read");
+        let window = &self.reader.tapes.window;
+        self.reader.tapes.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
         Ok(())
     }
 }
@@ -230,10 +259,12 @@ impl Reader for WindowParts {
     }
 }
 
-/// The computing of one tape, from its first row to its last.
+/// The computing of some consecutive rows of one tape.
 struct Pass {
     tape: Tape,
-    position: usize,
+    /// The rows that are still to be computed.
+    rows: Range<usize>,
+    omitted: Omitted,
     /// How many rows' results are sure to fit in a batch.
     stride: usize,
     peers: Option<PeerTracker>,
@@ -241,26 +272,38 @@ struct Pass {
 }
 
 impl Pass {
-    fn new(tape: Tape, Window { calls, setup, .. }: &Window) -> Result<Self> {
+    fn over_all(tape: Tape, window: &Window) -> Result<Self> {
+        let rows = 0..tape.rows();
+        Self::new(tape, rows, Omitted::default(), window)
+    }
+
+    fn new(tape: Tape, rows: Range<usize>, omitted: Omitted, Window { calls, setup, .. }: &Window) -> Result<Self> {
         let widest_row: usize = calls.iter().map(|call| call.widest_result(&tape)).sum();
+        let total = |call: usize| omitted.totals.get(call).cloned().flatten();
+        let evaluations = calls.iter().enumerate().map(|(number, call)| call.start(total(number), &setup.memory));
         Ok(Self {
             tape,
-            position: 0,
+            rows,
             stride: (BATCH_BYTES / widest_row.max(1)).clamp(1, BATCH_ROWS),
             peers: calls.iter().any(Call::needs_peers).then(PeerTracker::default),
-            evaluations: calls.iter().map(|call| call.start(&setup.memory)).collect::<Result<_>>()?,
+            evaluations: evaluations.collect::<Result<_>>()?,
+            omitted,
         })
     }
 
+    fn is_over(&self) -> bool {
+        self.rows.is_empty()
+    }
+
     fn next(&mut self, window: &Window) -> Result<Batch> {
-        let mut stretch = Stretch::new(&self.tape, self.position, self.stride)?;
+        let mut stretch = Stretch::new(&self.tape, self.rows.start, self.stride.min(self.rows.len()))?;
         if let Some(peers) = &mut self.peers {
             peers.fill(&mut stretch)?;
         }
-        self.position = stretch.positions.end;
+        self.rows.start = stretch.positions.end;
         let columns = window.outputs.iter().map(|output| match *output {
             Output::Tape(column) => Ok(stretch.rows.column(column).clone()),
-            Output::Call(call) => self.evaluations[call].compute(&stretch),
+            Output::Call(call) => self.evaluations[call].compute(&stretch, &self.omitted),
         });
         Ok(Batch::new(columns.collect::<Result<_>>()?, stretch.positions.len()))
     }

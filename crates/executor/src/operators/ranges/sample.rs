@@ -1,0 +1,90 @@
+//! A uniform sample of one segment's keys, of bounded size, taken without knowing how many rows will come.
+//!
+//! One row is drawn from each run of `stride` rows. When the sample is full, one of each two is dropped and the stride
+//! doubles. The draws are pseudo-random, so that data with a period cannot hide from them.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use model::{Batch, Layout, Result};
+
+use crate::rowset::mix;
+
+/// Strings are cut to this length. A splitter need not be the key of any row, so that costs only evenness.
+const LONGEST_KEY_BYTES: usize = 128;
+
+pub struct Sample {
+    /// It holds between this many rows and twice as many, once it has been offered enough.
+    least_rows: usize,
+    stride: usize,
+    offered_rows: usize,
+    offered_bytes: usize,
+    keys: Vec<Batch>,
+    rows: usize,
+}
+
+impl Sample {
+    pub fn new(least_rows: usize) -> Self {
+        Self { least_rows, stride: 1, offered_rows: 0, offered_bytes: 0, keys: Vec::new(), rows: 0 }
+    }
+
+    /// Counts a batch, and returns the rows whose keys are to be [added](Self::add).
+    pub fn draw(&mut self, batch: &Batch) -> UInt32Array {
+        let offered = self.offered_rows..self.offered_rows + batch.rows();
+        self.offered_rows = offered.end;
+        self.offered_bytes += batch.flat_bytes();
+        let runs = offered.start / self.stride..offered.end.div_ceil(self.stride);
+        let drawn = runs.map(|run| run * self.stride + mix(run as u64) as usize % self.stride);
+        drawn.filter(|row| offered.contains(row)).map(|row| (row - offered.start) as u32).collect()
+    }
+
+    pub fn add(&mut self, keys: &Batch) -> Result<()> {
+        self.rows += keys.rows();
+        self.keys.push(Batch::new(keys.flatten()?.columns().iter().map(shortened).collect(), keys.rows()));
+        Ok(())
+    }
+
+    /// Halves the sample for as long as it is too large.
+    pub fn thin(&mut self) -> Result<()> {
+        while self.rows > 2 * self.least_rows {
+            self.rows /= 2;
+            self.stride *= 2;
+            let kept = (0..self.rows as u32).map(|pair| 2 * pair + (mix(pair.into()) & 1) as u32).collect();
+            self.keys = vec![Batch::concat(&self.keys)?.take(&kept)?];
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.keys.iter().map(Batch::held_bytes).sum()
+    }
+
+    /// Empties the sample. After the keys come two columns: how many rows each row stands for, and how many bytes.
+    pub fn take(&mut self) -> Result<Option<Batch>> {
+        if self.rows == 0 {
+            return Ok(None);
+        }
+        let rows = std::mem::take(&mut self.rows);
+        let mut columns = Batch::concat(&std::mem::take(&mut self.keys))?.into_columns();
+        for share in [self.stride, self.offered_bytes / rows] {
+            columns.push(Arc::new(Int64Array::from_value(share as i64, rows)));
+        }
+        Ok(Some(Batch::new(columns, rows)))
+    }
+}
+
+fn shortened(column: &ArrayRef) -> ArrayRef {
+    match Layout::of(column) {
+        Layout::Text => {
+            let texts = column.as_string::<i32>().iter();
+            let prefixes = texts.map(|text| text.map(|text| &text[..text.floor_char_boundary(LONGEST_KEY_BYTES)]));
+            Arc::new(prefixes.collect::<StringArray>())
+        }
+        Layout::Bytes => {
+            let strings = column.as_binary::<i32>().iter();
+            let prefixes = strings.map(|bytes| bytes.map(|bytes| &bytes[..bytes.len().min(LONGEST_KEY_BYTES)]));
+            Arc::new(prefixes.collect::<BinaryArray>())
+        }
+        _ => column.clone(),
+    }
+}

@@ -1,0 +1,227 @@
+//! Chooses where to cut the large partitions, and finds the piece that each row falls in.
+//!
+//! A *splitter* is a row of keys. A partition with `n` splitters has `n + 1` pieces, and one with none is not cut.
+//!
+//! Invariant: whether a row's partition is cut depends only on its partition keys, and within a partition a row that
+//! sorts later never has an earlier piece. Any splitters give that; good ones only make the pieces even.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::datatypes::Int64Type;
+use model::distribution::hash_rows;
+use model::{Batch, Result, Rules, Type};
+
+use crate::operators::sort::sorted_positions;
+use crate::rowset::key::{Key, Order, compare_rows};
+
+/// Names a piece throughout the cluster. Pieces of one partition sort in the order of their rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PieceId(pub i32);
+
+impl PieceId {
+    /// What the rows of a partition that is not cut have.
+    pub const UNCUT: Self = Self(-1);
+
+    fn new(partition: usize, number: usize) -> Self {
+        Self((partition << u16::BITS | number) as i32)
+    }
+
+    /// Its partition's number among those that are cut.
+    pub fn partition(self) -> usize {
+        self.0 as usize >> u16::BITS
+    }
+
+    /// Its number among the pieces of all partitions, from 0 and without gaps.
+    pub fn number(self) -> usize {
+        usize::from(self.0 as u16)
+    }
+}
+
+/// Where the keys are in a batch: the partition's first, and then the sort keys.
+pub struct KeyColumns {
+    pub partition_types: Vec<Type>,
+    pub order: Vec<Order>,
+}
+
+impl KeyColumns {
+    fn partition(&self) -> Range<usize> {
+        0..self.partition_types.len()
+    }
+
+    fn sort_keys(&self) -> Range<usize> {
+        self.partition_types.len()..self.order.len()
+    }
+
+    /// The hashes by which a motion would distribute the partitions.
+    pub fn hashes(&self, keys: &Batch) -> Result<Vec<u64>> {
+        let column = |(key, ty): (&Order, &Type)| (keys.column(key.column).clone(), *ty);
+        hash_rows(&self.order.iter().zip(&self.partition_types).map(column).collect::<Vec<_>>(), keys.rows())
+    }
+
+    fn compare(&self, which: Range<usize>, left: (&[Key], usize), right: (&[Key], usize)) -> Ordering {
+        compare_rows(&left.0[which.clone()], left.1, &right.0[which.clone()], right.1, &self.order[which])
+    }
+
+    /// Numbers that never fall as the rows of a partition rise.
+    fn scores(&self, keys: &[Key], rows: usize) -> Vec<i64> {
+        self.sort_keys().next().map_or_else(|| vec![0; rows], |first| keys[first].scores(self.order[first]))
+    }
+}
+
+pub struct Limits {
+    pub segments: usize,
+    pub least_piece_rows: usize,
+    pub most_pieces: usize,
+    /// How many rows of each piece every segment will get.
+    pub shared_rows: usize,
+}
+
+/// What every segment may be sent of all the pieces together.
+const SHARED_BYTES: usize = 2 << 20;
+
+/// Returns the splitters in order, given the [samples](super::sample::Sample::take) of all segments.
+pub fn choose(sample: &Batch, columns: &KeyColumns, limits: &Limits, rules: &Rules) -> Result<Batch> {
+    let positions = sorted_positions(sample, &columns.order, rules)?;
+    let sample = positions.map_or_else(|| Ok(sample.clone()), |positions| sample.take(&positions))?;
+    let key_columns = sample.columns().len() - 2;
+    let numbers = |column: usize| sample.column(column).as_primitive::<Int64Type>().values();
+    let total = |numbers: &[i64]| numbers.iter().sum::<i64>() as usize;
+    let weights = numbers(key_columns);
+    let all_rows = total(weights);
+    let row_bytes = total(numbers(key_columns + 1)) / all_rows;
+    let most_pieces = limits.most_pieces.min(SHARED_BYTES / (limits.shared_rows * row_bytes).max(1)).max(1);
+
+    let keys = Key::of_batch(&sample, &columns.order)?;
+    let mut large = partitions(&keys, sample.rows(), columns);
+    // A smaller partition adds less than a quarter to its segment's share.
+    large.retain(|rows| 4 * limits.segments * total(&weights[rows.clone()]) > all_rows);
+    let large_rows: usize = large.iter().map(|rows| total(&weights[rows.clone()])).sum();
+    let piece_rows = limits.least_piece_rows.max(large_rows.div_ceil(most_pieces));
+    let mut chosen = Vec::new();
+    for rows in large {
+        let partition_rows = total(&weights[rows.clone()]);
+        let even_rows = partition_rows / (partition_rows / piece_rows).max(1);
+        let mut before = 0;
+        let mut next_cut = even_rows;
+        for row in rows {
+            if before >= next_cut {
+                chosen.push(row as u32);
+                next_cut += even_rows;
+            }
+            before += weights[row] as usize;
+        }
+    }
+    sample.project(&Vec::from_iter(0..key_columns)).take(&UInt32Array::from(chosen))
+}
+
+/// The rows of each partition, among rows that are in order.
+fn partitions(keys: &[Key], rows: usize, columns: &KeyColumns) -> Vec<Range<usize>> {
+    let mut partitions: Vec<Range<usize>> = Vec::new();
+    for row in 0..rows {
+        match partitions.last_mut() {
+            Some(last) if columns.compare(columns.partition(), (keys, row - 1), (keys, row)).is_eq() => last.end += 1,
+            _ => partitions.push(row..row + 1),
+        }
+    }
+    partitions
+}
+
+#[derive(Default)]
+pub struct Splitters {
+    columns: Vec<ArrayRef>,
+    keys: Vec<Key>,
+    scores: Vec<i64>,
+    /// The splitters of each partition that is cut.
+    partitions: Vec<Range<usize>>,
+    /// Those partitions' hashes in order, each with the partition's number.
+    by_hash: Vec<(u64, usize)>,
+}
+
+impl Splitters {
+    /// Takes what [`choose`] returned.
+    pub fn new(splitters: &Batch, columns: &KeyColumns) -> Result<Self> {
+        let keys = Key::of_batch(splitters, &columns.order)?;
+        let partitions = partitions(&keys, splitters.rows(), columns);
+        assert!(splitters.rows() + partitions.len() < 1 << 15, "a piece's numbers must fit in its id");
+        let hashes = columns.hashes(splitters)?;
+        let mut by_hash: Vec<_> = partitions.iter().map(|rows| hashes[rows.start]).zip(0..).collect();
+        by_hash.sort_unstable();
+        let scores = columns.scores(&keys, splitters.rows());
+        Ok(Self { columns: splitters.columns().to_vec(), keys, scores, partitions, by_hash })
+    }
+
+    /// Each splitter's value in a column of the keys.
+    pub fn column(&self, position: usize) -> &ArrayRef {
+        &self.columns[position]
+    }
+
+    pub fn pieces(&self) -> usize {
+        self.scores.len() + self.partitions.len()
+    }
+
+    /// For each partition that is cut, the numbers of its pieces, and its splitters.
+    pub fn partitions(&self) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
+        self.partitions.iter().enumerate().map(|(number, own)| (own.start + number..own.end + number + 1, own.clone()))
+    }
+
+    /// Returns each row's piece. A row that equals some splitters goes after them all. With `may_part_peers`, such rows
+    /// are instead dealt out among the pieces that those splitters bound.
+    pub fn pieces_of(
+        &self,
+        batch: &Batch,
+        hashes: &[u64],
+        columns: &KeyColumns,
+        may_part_peers: bool,
+    ) -> Result<Vec<PieceId>> {
+        let mut pieces = vec![PieceId::UNCUT; batch.rows()];
+        if self.partitions.is_empty() {
+            return Ok(pieces);
+        }
+        let keys = Key::of_batch(batch, &columns.order)?;
+        let scores = columns.scores(&keys, batch.rows());
+        for (row, partition) in self.candidates(hashes) {
+            let own = self.partitions[partition].clone();
+            let compare = |which, splitter| columns.compare(which, (&self.keys, splitter), (&keys, row));
+            if compare(columns.partition(), own.start).is_ne() {
+                continue;
+            }
+            let mut after = own.start + self.scores[own.clone()].partition_point(|&score| score < scores[row]);
+            if after < own.end && self.scores[after] == scores[row] {
+                let tied = after..after + self.scores[after..own.end].partition_point(|&score| score == scores[row]);
+                let compare = |splitter| compare(columns.sort_keys(), splitter);
+                after = partition_point(tied.clone(), |splitter| compare(splitter).is_le());
+                if may_part_peers && after > tied.start && compare(after - 1).is_eq() {
+                    let first_equal = partition_point(tied.start..after, |splitter| compare(splitter).is_lt());
+                    after -= row % (after - first_equal + 1);
+                }
+            }
+            pieces[row] = PieceId::new(partition, after + partition);
+        }
+        Ok(pieces)
+    }
+
+    /// The rows whose hash is that of a partition that is cut, each with that partition. There is no branch to
+    /// mispredict. Of two partitions with one hash, the second is never found, and so stays whole.
+    fn candidates(&self, hashes: &[u64]) -> Vec<(usize, usize)> {
+        let mut candidates = vec![(0, 0); hashes.len()];
+        let mut found = 0;
+        for (row, &hash) in hashes.iter().enumerate() {
+            let place = self.by_hash.partition_point(|&(other, _)| other < hash).min(self.by_hash.len() - 1);
+            candidates[found] = (row, self.by_hash[place].1);
+            found += usize::from(self.by_hash[place].0 == hash);
+        }
+        candidates.truncate(found);
+        candidates
+    }
+}
+
+/// The first of these positions for which `is_before` is false.
+fn partition_point(mut positions: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while !positions.is_empty() {
+        let middle = positions.start.midpoint(positions.end);
+        if is_before(middle) { positions.start = middle + 1 } else { positions.end = middle }
+    }
+    positions.start
+}

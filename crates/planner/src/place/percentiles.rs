@@ -1,0 +1,120 @@
+//! Places the percentiles and modes of a few huge groups, whose rows would otherwise all go to a few segments.
+//!
+//! The rows are first grouped by their values too, which every segment shares in. Each of those finer groups then
+//! stands for all of its rows, by a weight. If a percentile's values are too many for that to leave few rows, they are
+//! first [coarsened](plan::physical::Coarsen).
+
+use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
+use itertools::Itertools;
+use model::{MotionId, Rule, Type, Value};
+use plan::physical::{Coarsen, Operator};
+
+use super::Planner;
+use super::aggregate::Grouping;
+use crate::cost;
+use crate::estimate::{Profile, combinations};
+use crate::path::Path;
+use crate::rewrite::{Combination, combine};
+
+/// So many finer groups fit in a partial aggregate.
+const FEW_VALUES: f64 = 20e3;
+/// About how many values a coarsened column has, apart from those near its percentiles.
+const COARSE_VALUES: f64 = 256.0;
+/// The finer groups multiply with each further expression.
+const MOST_EXPRESSIONS: usize = 3;
+
+impl Planner<'_> {
+    /// The ways to group by weights, if the aggregates allow it and some group is huge.
+    pub(super) fn by_weights(&mut self, input: &Path, grouping: &Grouping) -> Option<Vec<Path>> {
+        let Grouping { keys, aggregates, .. } = *grouping;
+        let (folds, ordered): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
+        let values: Vec<Expr> = ordered.iter().map(|(_, aggregate)| value_of(aggregate)).collect::<Option<_>>()?;
+        let key_profiles = keys.iter().map(|key| grouping.input.of(&(*key).into())).collect_vec();
+        let largest_share = key_profiles.iter().map(|key| key.largest_share()).product();
+        let mut exprs = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
+        if !(1..=MOST_EXPRESSIONS).contains(&values.iter().unique().count())
+            || !self.rules().is_enabled(Rule::WeightedPercentiles)
+            || !self.is_worth_cutting(input, largest_share)
+            || exprs.any(|expr| expr.is_volatile() || expr.needs_coordinator())
+        {
+            return None;
+        }
+
+        let mut path = input.clone();
+        let mut profile = grouping.input.clone();
+        let mut fine_keys = keys.to_vec();
+        let weight = self.columns.add("weight", Type::Int8);
+        let Combination { mut partial, mut combining, repairs } = combine(&folds, keys.is_empty(), self.columns);
+        partial.push((weight, Aggregate::count_rows()));
+        for value in values.iter().unique() {
+            let users = ordered.iter().zip(&values).filter(|(_, own)| *own == value).map(|(user, _)| user);
+            let fractions = users.clone().map(|(_, aggregate)| ascending_fraction(aggregate)).collect();
+            let column;
+            (path, column) = self.counted_value(path, &mut profile, grouping, value, fractions);
+            fine_keys.push(column);
+            for (result, aggregate) in users {
+                let args = aggregate.args.iter().cloned().chain([weight.into()]).collect();
+                let order_by = vec![SortKey { expr: column.into(), ..aggregate.order_by[0] }];
+                combining.push((*result, Aggregate { args, order_by, filter: None, ..aggregate.clone() }));
+            }
+        }
+        let mut fine = profile.group(&fine_keys);
+        partial.iter().for_each(|(column, aggregate)| fine.add_aggregate(*column, aggregate, &profile));
+        let counting = Grouping { keys: &fine_keys, aggregates: &partial, input: &profile, output: &fine, ..*grouping };
+        // The finer groups are completed on all segments, since there may be many more of them than estimated.
+        let counted = self.group(path, &counting).into_iter().next()?.made_by(Rule::WeightedPercentiles);
+        let weighing = Grouping { aggregates: &combining, input: &fine, input_width: fine.width(), ..*grouping };
+        Some(self.group(counted, &weighing).into_iter().map(|path| self.extend(path, &repairs)).collect())
+    }
+
+    /// Adds a column to count the rows by: the value, or a coarser one if only these `fractions` of it are wanted.
+    fn counted_value(
+        &mut self,
+        input: Path,
+        profile: &mut Profile,
+        grouping: &Grouping,
+        value: &Expr,
+        fractions: Option<Vec<f64>>,
+    ) -> (Path, Column) {
+        let column = self.columns.add("value", value.ty());
+        let partition_by = grouping.keys.iter().map(|key| Expr::from(*key)).collect_vec();
+        let fine_keys = partition_by.iter().chain([value]).map(|key| profile.of(key)).collect_vec();
+        let are_many = combinations(&fine_keys, profile.rows) > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
+        let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening)) else {
+            let computed = [(column, value.clone())];
+            profile.columns.extend(profile.project(&computed).columns);
+            return (self.extend(input, &computed), column);
+        };
+        profile.add_ordinal(column, COARSE_VALUES);
+        // The value is computed once, and not at each pass.
+        let exact = self.columns.add_like(column);
+        let input = self.extend(input, &[(exact, value.clone())]);
+        let ranges = self.ranges(partition_by, vec![SortKey { expr: exact.into(), descending: false, nulls_first: false }]);
+        let coarsen = Coarsen { ranges, coarse: column, fractions, count_exchange: MotionId::default() };
+        let volume = self.volume(&input, grouping.input_width);
+        let rows = input.rows;
+        let coarsened = input.then(Operator::Coarsen(coarsen), rows, cost::keep(volume) + 2.0 * cost::scatter(volume));
+        (coarsened.made_by(Rule::PercentileCoarsening), column)
+    }
+}
+
+/// What a mode, or a percentile of a constant fraction, is taken of. It is NULL for the rows that a FILTER refuses.
+fn value_of(aggregate: &Aggregate) -> Option<Expr> {
+    if aggregate.function != AggregateFunction::Mode && ascending_fraction(aggregate).is_none() {
+        return None;
+    }
+    let value = aggregate.order_by[0].expr.clone();
+    let Some(filter) = aggregate.filter.clone() else { return Some(value) };
+    Some(Expr::Case { otherwise: Box::new(Expr::null(value.ty())), branches: vec![(filter, value)] })
+}
+
+/// About what share of the values are less than a percentile's, if its fraction is a valid constant.
+fn ascending_fraction(aggregate: &Aggregate) -> Option<f64> {
+    use AggregateFunction::{PercentileCont, PercentileDisc};
+    let (PercentileCont | PercentileDisc, &[Expr::Literal(Value::Float(fraction @ 0.0..=1.0), _)]) =
+        (aggregate.function, aggregate.args.as_slice())
+    else {
+        return None;
+    };
+    Some(if aggregate.order_by[0].descending { 1.0 - fraction } else { fraction })
+}
