@@ -56,6 +56,8 @@ pub enum Rule {
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
+    /// Makes an ordered `array_agg` of only the first rows of each group, if only its first elements are used.
+    ArrayAggTopN,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.

@@ -10,8 +10,9 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    Coarsen, PiecewiseWindow, RangePartition, Ranges, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
-    Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    Coarsen, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator,
+    PartitionTopN, PiecewiseWindow, Plan, RangePartition, Ranges, Routing, RuntimeFilter, RuntimeFilterId, Scan,
+    TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};

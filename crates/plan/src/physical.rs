@@ -384,7 +384,10 @@ impl Operator {
             | Operator::Project(_)
             | Operator::Join(_)
             | Operator::Aggregate { .. }
-            | Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_)
+            | Operator::Window(_)
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_)
             | Operator::PartitionTopN(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. }

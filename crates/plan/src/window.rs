@@ -169,7 +169,8 @@ impl WindowCall {
             Aggregate(aggregate) if [start, end].contains(&&FrameBound::Unbounded) => {
                 // The totals of pieces would be rounded otherwise than a sum that takes each row in turn.
                 let is_rounded = aggregate.function == AggregateFunction::Moments
-                    || aggregate.function == AggregateFunction::Sum && matches!(aggregate.ty, Type::Float4 | Type::Float8);
+                    || aggregate.function == AggregateFunction::Sum
+                        && matches!(aggregate.ty, Type::Float4 | Type::Float8);
                 of_frame().filter(|_| aggregate.is_decomposable() && !is_rounded)
             }
             Aggregate(_) => of_frame(),

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
-use plan::physical::{Ranges, FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Routing, Scan};
+use plan::physical::{
+    FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Ranges, Routing, Scan,
+};
 use plan::{Grid, Window, WindowFunction};
 
 use crate::{NodeActuals, Planned};

@@ -47,9 +47,11 @@ impl Validator {
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
             Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
-            Operator::OnlyOn(_) | Operator::Series { split: true, .. } | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_) => {
-                require(gang == Gang::All, "all segments run it")
-            }
+            Operator::OnlyOn(_)
+            | Operator::Series { split: true, .. }
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_) => require(gang == Gang::All, "all segments run it"),
             Operator::Aggregate { keys, partial: false, .. } if keys.is_empty() && gang == Gang::All => {
                 require(!is_surely_spread(&node.inputs[0]), "an aggregate without keys sees all rows")
             }

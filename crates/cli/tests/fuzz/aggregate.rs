@@ -58,6 +58,11 @@ impl Scope<'_> {
             match (kind, dice.below(24)) {
                 (_, 22) => format!("percentile_disc({fraction}) {}", within(kind)),
                 (_, 23) => format!("mode() {}", within(kind)),
+                (Integer | Text, 20) => {
+                    let value = local.without_subqueries().value(kind);
+                    let order = format!("{}{}, {value}", local.leaf(Integer).sql, self.direction());
+                    format!("(array_agg({value} ORDER BY {order}){filter})[{}]", 1 + dice.below(3))
+                }
                 (Float, 16..) => format!("percentile_cont({fraction}) {}", within(Integer)),
                 (Text, 14..) => {
                     let text = local.without_subqueries().value(Text);

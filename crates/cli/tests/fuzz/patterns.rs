@@ -93,6 +93,11 @@ impl Scope<'_> {
                     self.direction()
                 )
             }
+            11 if dice.chance(40) => {
+                let call = dice.pick(&["percentile_disc(0.5)", "percentile_disc(0.9)", "mode()"]);
+                let order = format!("{}{}", key(), self.direction());
+                format!("{} % 3, {call} WITHIN GROUP (ORDER BY {order}) FROM {from}{filter} GROUP BY 1", key())
+            }
             11 => format!(
                 "{}, {} FROM {from}{filter} GROUP BY 1",
                 dice.pick(&[id.clone(), key()]),

@@ -88,6 +88,10 @@ SELECT a, a IN (SELECT b FROM tiny ORDER BY b LIMIT 3) FROM tiny;
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low DESC LIMIT 1) FROM tiny;
 -- does not fire: limit_before_inequality
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low LIMIT 1) FROM tiny;
+-- fires: array_agg_top_n
+SELECT d, (array_agg(tag ORDER BY k, id))[2], count(*) FROM fact GROUP BY d;
+-- does not fire: array_agg_top_n
+SELECT grp, (array_agg(name ORDER BY id))[1], cardinality(array_agg(name ORDER BY id)) FROM dim GROUP BY grp;
 -- fires: sum_without_zeros
 SELECT sum(CASE WHEN d < 5 THEN amount ELSE 0 END) FROM fact WHERE d IN (SELECT a FROM tiny);
 -- fires: sum_without_zeros

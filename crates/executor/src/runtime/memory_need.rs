@@ -139,7 +139,10 @@ impl Sizer {
             Operator::Join(_)
             | Operator::Aggregate { partial: false, .. }
             | Operator::Sort { .. }
-            | Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_)
+            | Operator::Window(_)
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_)
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }

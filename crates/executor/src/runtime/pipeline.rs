@@ -92,7 +92,12 @@ impl Run {
                 let lists = partition_top_n::partition_top_n(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }
-            Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::RangePartition(_) | Operator::Coarsen(_) => {
+            Operator::Aggregate { .. }
+            | Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_) => {
                 let (breaker, workers) = match self.take_prepared(node)? {
                     Prepared::Breaker { breaker, workers } => (breaker, workers),
                     Prepared::Ranges(ranges) => return self.open_by_ranges(node, &ranges, width),

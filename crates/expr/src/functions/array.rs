@@ -19,7 +19,10 @@ pub const FUNCTIONS: &[Overload] = &[
         .means(Meaning::ArrayOfArguments)
         .variadic()
         .sees_nulls(),
-    function("subscript", &[ANY_ARRAY, Int4], ANY, subscript).refined(|args| args[0].ty().element()).infallible(),
+    function("subscript", &[ANY_ARRAY, Int4], ANY, subscript)
+        .refined(|args| args[0].ty().element())
+        .infallible()
+        .means(Meaning::Subscript),
     making(function("slice", &[ANY_ARRAY, Int4, Int4], ANY, slice)).infallible(),
     function("array_key", &[ANY_ARRAY], Bytea, |r| ok(array::key(elements(r, 0))?)),
     function("cardinality", &[ANY_ARRAY], Int4, |r| ok(elements(r, 0).count())).infallible(),

@@ -108,6 +108,8 @@ pub enum Meaning {
     ArrayOfArguments,
     /// Tests whether the elements of one array are in another.
     Containment,
+    /// Gives the element of an array at a subscript, or NULL.
+    Subscript,
 }
 
 pub(crate) struct Overload {

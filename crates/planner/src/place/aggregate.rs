@@ -61,7 +61,10 @@ impl Planner<'_> {
         let input_width = input.width_of(wanted);
         let grouping =
             Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
-        let mut candidates = paths.into_iter().flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping))).collect_vec();
+        let mut candidates = paths
+            .into_iter()
+            .flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping)))
+            .collect_vec();
         if let Some(Combination { combining, repairs, .. }) = &early {
             let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
             let grouped = aggregated.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();

@@ -79,8 +79,10 @@ impl Planner<'_> {
         let column = self.columns.add("value", value.ty());
         let partition_by = grouping.keys.iter().map(|key| Expr::from(*key)).collect_vec();
         let fine_keys = partition_by.iter().chain([value]).map(|key| profile.of(key)).collect_vec();
-        let are_many = combinations(&fine_keys, profile.rows) > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
-        let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening)) else {
+        let are_many =
+            combinations(&fine_keys, profile.rows) > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
+        let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening))
+        else {
             let computed = [(column, value.clone())];
             profile.columns.extend(profile.project(&computed).columns);
             return (self.extend(input, &computed), column);
@@ -89,7 +91,8 @@ impl Planner<'_> {
         // The value is computed once, and not at each pass.
         let exact = self.columns.add_like(column);
         let input = self.extend(input, &[(exact, value.clone())]);
-        let ranges = self.ranges(partition_by, vec![SortKey { expr: exact.into(), descending: false, nulls_first: false }]);
+        let ranges =
+            self.ranges(partition_by, vec![SortKey { expr: exact.into(), descending: false, nulls_first: false }]);
         let coarsen = Coarsen { ranges, coarse: column, fractions, count_exchange: MotionId::default() };
         let volume = self.volume(&input, grouping.input_width);
         let rows = input.rows;

@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod ctes;
+mod first_elements;
 mod implied;
 mod outer_joins;
 mod prune;
@@ -27,6 +28,7 @@ pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, contex
     let rules = &context.rules;
     let mut root = sums::without_zeros(root, columns, rules);
     simplify(&mut root, context);
+    let root = first_elements::shorten_arrays(root, columns, rules);
     let root = aggregates::lower(root, columns, rules);
     let mut root = ctes::inline(root, columns, rules);
     outer_joins::strengthen(&mut root, Vec::new(), rules);

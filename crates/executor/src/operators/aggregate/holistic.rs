@@ -64,7 +64,9 @@ impl Summary {
             Self::Percentile { value, fraction, interpolates, weight } => {
                 Box::new(Percentile { value, fraction, interpolates, weight, counts: vec![0; groups] })
             }
-            Self::Mode { value, weight } => Box::new(Mode { value, weight, run: (NOWHERE, 0), longest: vec![(NOWHERE, 0); groups] }),
+            Self::Mode { value, weight } => {
+                Box::new(Mode { value, weight, run: (NOWHERE, 0), longest: vec![(NOWHERE, 0); groups] })
+            }
         })
     }
 }

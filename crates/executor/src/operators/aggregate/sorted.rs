@@ -74,7 +74,10 @@ impl Stream {
                 interpolates: aggregate.function == PercentileCont,
                 weight: aggregate.args.get(1).map(|weight| self.projection.add(weight)).transpose()?,
             },
-            Mode => Summary::Mode { value: ordered_value(), weight: aggregate.args.first().map(|weight| self.projection.add(weight)).transpose()? },
+            Mode => Summary::Mode {
+                value: ordered_value(),
+                weight: aggregate.args.first().map(|weight| self.projection.add(weight)).transpose()?,
+            },
             _ => Summary::Fold { call: Call { signature, argument: Some(argument(0)?), filter: None }, distinct },
         });
         Ok(())

@@ -14,7 +14,7 @@ use model::distribution::hash_rows;
 use model::{Batch, Result, Rules, Type};
 
 use crate::operators::sort::sorted_positions;
-use crate::rowset::key::{Key, Order, compare_rows};
+use crate::rowset::key::{Key, KeyValues, Order, compare_rows};
 
 /// Names a piece throughout the cluster. Pieces of one partition sort in the order of their rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -181,39 +181,79 @@ impl Splitters {
         }
         let keys = Key::of_batch(batch, &columns.order)?;
         let scores = columns.scores(&keys, batch.rows());
-        for (row, partition) in self.candidates(hashes) {
-            let own = self.partitions[partition].clone();
-            let compare = |which, splitter| columns.compare(which, (&self.keys, splitter), (&keys, row));
-            if compare(columns.partition(), own.start).is_ne() {
-                continue;
+        let mut searches = self.searches(hashes, &scores);
+        for key in columns.partition() {
+            keep_equal(&mut searches, &self.keys[key], &keys[key], columns.order[key]);
+        }
+        // All rows take each step of a binary search together, so that none waits for its own last step.
+        let most_splitters = self.partitions.iter().map(Range::len).max().unwrap_or(0);
+        for step in (0..=most_splitters.ilog2()).rev().map(|bit| 1 << bit) {
+            for search in &mut searches {
+                let next = search.end.min(search.after + step);
+                let is_before = self.scores[next as usize - 1] < search.score;
+                search.after = std::hint::select_unpredictable(is_before, next, search.after);
             }
-            let mut after = own.start + self.scores[own.clone()].partition_point(|&score| score < scores[row]);
-            if after < own.end && self.scores[after] == scores[row] {
-                let tied = after..after + self.scores[after..own.end].partition_point(|&score| score == scores[row]);
-                let compare = |splitter| compare(columns.sort_keys(), splitter);
+        }
+        for search in searches {
+            let row = search.row as usize;
+            let mut after = search.after as usize;
+            let rest = &self.scores[after..search.end as usize];
+            if rest.first() == Some(&search.score) {
+                let tied = after..after + rest.partition_point(|&score| score == search.score);
+                let compare = |splitter| columns.compare(columns.sort_keys(), (&self.keys, splitter), (&keys, row));
                 after = partition_point(tied.clone(), |splitter| compare(splitter).is_le());
                 if may_part_peers && after > tied.start && compare(after - 1).is_eq() {
                     let first_equal = partition_point(tied.start..after, |splitter| compare(splitter).is_lt());
                     after -= row % (after - first_equal + 1);
                 }
             }
-            pieces[row] = PieceId::new(partition, after + partition);
+            pieces[row] = PieceId::new(search.partition as usize, after + search.partition as usize);
         }
         Ok(pieces)
     }
 
-    /// The rows whose hash is that of a partition that is cut, each with that partition. There is no branch to
-    /// mispredict. Of two partitions with one hash, the second is never found, and so stays whole.
-    fn candidates(&self, hashes: &[u64]) -> Vec<(usize, usize)> {
-        let mut candidates = vec![(0, 0); hashes.len()];
+    /// Starts a search for each row whose hash is that of a partition that is cut. There is no branch to mispredict.
+    /// Of two partitions with one hash, the second is never found, and so stays whole.
+    fn searches(&self, hashes: &[u64], scores: &[i64]) -> Vec<Search> {
+        let mut searches = vec![Search::default(); hashes.len()];
         let mut found = 0;
-        for (row, &hash) in hashes.iter().enumerate() {
+        for ((&hash, &score), row) in hashes.iter().zip(scores).zip(0..) {
             let place = self.by_hash.partition_point(|&(other, _)| other < hash).min(self.by_hash.len() - 1);
-            candidates[found] = (row, self.by_hash[place].1);
-            found += usize::from(self.by_hash[place].0 == hash);
+            let (partition_hash, partition) = self.by_hash[place];
+            let Range { start, end } = self.partitions[partition];
+            searches[found] = Search { row, partition: partition as u32, score, after: start as u32, end: end as u32 };
+            found += usize::from(partition_hash == hash);
         }
-        candidates.truncate(found);
-        candidates
+        searches.truncate(found);
+        searches
+    }
+}
+
+/// The search for one row's place among its partition's splitters.
+#[derive(Clone, Copy, Default)]
+struct Search {
+    row: u32,
+    partition: u32,
+    score: i64,
+    /// The splitters that it is not yet known to come after. At first they are all of its partition's.
+    after: u32,
+    end: u32,
+}
+
+/// Drops the searches, not yet begun, of the rows that differ from their partition in this key.
+fn keep_equal(searches: &mut Vec<Search>, splitters: &Key, rows: &Key, order: Order) {
+    match (splitters, rows) {
+        (
+            Key { values: KeyValues::Lanes(splitters), nulls: None },
+            Key { values: KeyValues::Lanes(rows), nulls: None },
+        ) => {
+            for (splitters, rows) in splitters.iter().zip(rows) {
+                searches.retain(|search| splitters[search.after as usize] == rows[search.row as usize]);
+            }
+        }
+        _ => {
+            searches.retain(|search| splitters.compare(search.after as usize, rows, search.row as usize, order).is_eq())
+        }
     }
 }
 

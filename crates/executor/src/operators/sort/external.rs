@@ -110,7 +110,18 @@ impl Sorter {
         let Self { order, limit, memory, rules, sharers, reservation, writer, mut runs, .. } = self;
         runs.extend(writer.finish());
         let wanted = limit.unwrap_or(usize::MAX);
-        Ok(Sorted { order, columns, wanted, memory, rules, sharers, reservation, source, runs: runs.into(), longer: None })
+        Ok(Sorted {
+            order,
+            columns,
+            wanted,
+            memory,
+            rules,
+            sharers,
+            reservation,
+            source,
+            runs: runs.into(),
+            longer: None,
+        })
     }
 
     fn before_threshold(&self, batch: Batch) -> Result<Batch> {

@@ -232,9 +232,8 @@ impl Evaluation {
             Function::Rank => {
                 Ok(self.integers(peers.starts.iter().copied().zip(&partitions.starts).map(place).collect()))
             }
-            Function::DenseRank => {
-                Ok(self.integers(stretch.dense_ranks.iter().map(|rank| rank + omitted.peer_groups_before as i64).collect()))
-            }
+            Function::DenseRank => Ok(self
+                .integers(stretch.dense_ranks.iter().map(|rank| rank + omitted.peer_groups_before as i64).collect())),
             Function::PercentRank => {
                 Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1))))
             }

@@ -262,7 +262,12 @@ struct PiecewiseReader {
 
 enum Piece {
     /// Its tape is being made.
-    Loading { blocks: Box<dyn Iterator<Item = Result<Batch>> + Send>, tape: Recording, own: Range<usize>, omitted: Omitted },
+    Loading {
+        blocks: Box<dyn Iterator<Item = Result<Batch>> + Send>,
+        tape: Recording,
+        own: Range<usize>,
+        omitted: Omitted,
+    },
     Computing(Pass),
 }
 
