@@ -151,6 +151,8 @@ pub enum Rule {
     /// Cuts a huge window partition into ranges of its order, which the segments share.
     #[strum(to_string = "piecewise_window", serialize = "parallel_prefix_sum")]
     PiecewiseWindow,
+    /// Reads a window's common partition keys apart from the rest, so that only their rows are sampled and cut.
+    CommonKeyWindowSplit,
     /// Counts the rows with each value before a huge group's percentiles or mode are found.
     WeightedPercentiles,
     /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.

@@ -14,6 +14,8 @@ CREATE TABLE everywhere (a int) DISTRIBUTED REPLICATED;
 INSERT INTO everywhere SELECT generate_series(1, 1000);
 CREATE TABLE long (id int, g int) DISTRIBUTED BY (id);
 INSERT INTO long SELECT n, n % 3 FROM generate_series(1, 300000) n;
+CREATE TABLE lopsided (id int, owner int) DISTRIBUTED BY (id);
+INSERT INTO lopsided SELECT n, CASE WHEN n % 20 < 11 THEN 0 WHEN n % 1000 < 999 THEN n % 5000 END FROM generate_series(1, 500000) n;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -291,6 +293,10 @@ SELECT sum(total % id) FROM (SELECT id, max(id) OVER (PARTITION BY g ORDER BY id
 SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id) AS total FROM long) l;
 -- does not fire: piecewise_window
 SELECT sum(total % id) FROM (SELECT id, sum(g::float8) OVER (ORDER BY id)::bigint AS total FROM long) l;
+-- fires: common_key_window_split
+SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY owner ORDER BY id) AS total FROM lopsided) l;
+-- does not fire: common_key_window_split
+SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY nullif(owner, 0) ORDER BY id) AS total FROM lopsided) l;
 -- fires: weighted_percentiles
 SELECT mode() WITHIN GROUP (ORDER BY id % 1001 / 2 DESC), percentile_disc(0.4) WITHIN GROUP (ORDER BY g), sum(id) FROM long;
 -- does not fire: weighted_percentiles

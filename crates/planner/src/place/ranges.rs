@@ -3,16 +3,23 @@
 //! A partition must otherwise be whole on one worker, so one common key keeps a cluster waiting for one core. The
 //! planner only decides that there may be such a key. Which partitions are cut, and where, is settled by a sample of the
 //! rows themselves. The price is that every segment holds its rows until all have been sampled.
+//!
+//! Where statistics name the common keys and the input is cheap to read twice, only those keys' rows pay that price.
 
-use expr::{Expr, SortKey};
-use model::{MotionId, Rule, Type};
+use expr::{Column, CompareOp, Expr, SortKey};
+use itertools::Itertools;
+use model::{MotionId, Result, Rule, Type};
 use plan::Window;
+use plan::logical::Logical;
 use plan::physical::{Operator, PiecewiseWindow, RangePartition, Ranges};
 
 use super::Planner;
 use crate::cost;
+use crate::estimate::Profile;
 use crate::locus::Sites;
-use crate::path::Path;
+use crate::path::{Choices, Path};
+use crate::rewrite::rewrite;
+use crate::scalar::{any, equal_means_same, ids};
 
 /// A smaller partition is sorted before the segments could agree where to cut it.
 const LEAST_PARTITION_ROWS: f64 = 250e3;
@@ -20,6 +27,10 @@ const LEAST_PARTITION_ROWS: f64 = 250e3;
 const LEAST_PIECE_ROWS: u32 = 32 << 10;
 /// Every segment gets twice this many rows of every piece, so with more there could be only a few pieces.
 const MOST_EDGE_ROWS: u32 = 4096;
+/// Every row is compared with each common value.
+const MOST_COMMON_VALUES: usize = 8;
+/// With a greater share in the common keys, the others do not repay a second scan.
+const MOST_COMMON_SHARE: f64 = 0.6;
 
 impl Planner<'_> {
     /// Whether a partition with this share of a path's rows would hold up the cluster. Tests ask for it at random.
@@ -37,6 +48,63 @@ impl Planner<'_> {
         Ranges { partition_by, order_by, least_piece_rows, exchange: MotionId::default() }
     }
 
+    /// The window's [`Window::edge_rows`], if it may be cut.
+    fn edge_rows(&self, window: &Window) -> Option<u32> {
+        let may_be_cut = self.rules().is_enabled(Rule::PiecewiseWindow)
+            && !(window.order_by.is_empty() && window.looks_at_peers())
+            && !window.exprs().into_iter().any(Expr::is_volatile);
+        window.edge_rows().filter(|&rows| may_be_cut && rows <= MOST_EDGE_ROWS)
+    }
+
+    /// The union of two windows, if that is worth it: one in pieces for the common keys, and a plain one for the rest.
+    /// `input` must give the same rows each time that it is read, and `planned` is what planning it gave.
+    pub(super) fn window_by_common_keys(
+        &mut self,
+        input: Logical,
+        window: &Window,
+        planned: &Choices,
+    ) -> Result<Option<Choices>> {
+        let profile = &planned.profile;
+        let largest_share = window.partition_by.iter().map(|key| profile.of(key).largest_share()).product();
+        let common = window.partition_by.iter().find_map(|key| self.common_values(key, profile));
+        let is_cut = self.edge_rows(window).is_some() && self.is_worth_cutting(&planned.paths[0], largest_share);
+        let Some((key, values)) = common.filter(|_| is_cut && self.rules().try_fire(Rule::CommonKeyWindowSplit)) else {
+            return Ok(None);
+        };
+        let whole = Logical::Window { input: Box::new(input), window: window.clone() };
+        let mut branches = Vec::new();
+        let mut branch_columns = Vec::new();
+        for is_common in [true, false] {
+            let (copy, renamed) = whole.duplicate(self.columns);
+            branch_columns.push(copy.outputs());
+            let Logical::Window { input, window } = copy else { unreachable!("it is a copy of a window") };
+            let key = Expr::from(renamed[&key.id]);
+            let compare = |op| {
+                values.iter().map(|value| Expr::Compare(op, Box::new(key.clone()), Box::new(value.clone()))).collect()
+            };
+            let condition = match is_common {
+                true => any(compare(CompareOp::Eq)),
+                false => any(vec![Expr::all(compare(CompareOp::NotEq)), Expr::IsNull(Box::new(key.clone()))]),
+            };
+            let outputs = ids(&input.outputs());
+            let rows = rewrite(input.filter(condition), &outputs, self.columns, self.environment.context);
+            let rows = self.plan(rows)?;
+            branches.push(self.place_window(rows, &window, None, is_common));
+        }
+        Ok(Some(self.unite(whole.outputs(), branches, &branch_columns)))
+    }
+
+    /// A key's column and its common values, if those are known, and leave many rows to the other values.
+    fn common_values(&self, key: &Expr, profile: &Profile) -> Option<(Column, Vec<Expr>)> {
+        let column = key.as_column().filter(|column| equal_means_same(column.ty))?;
+        let profile = profile.of(key);
+        let common = profile.values_above(self.cluster.hot_fraction()).collect_vec();
+        let suits = (1..=MOST_COMMON_VALUES).contains(&common.len())
+            && common.iter().all(|(value, _)| !value.is_null())
+            && common.iter().map(|(_, share)| share).sum::<f64>() <= MOST_COMMON_SHARE;
+        suits.then(|| (column, common.iter().map(|&(value, _)| Expr::Literal(value.clone(), column.ty)).collect()))
+    }
+
     /// The window in pieces, if it can be cut and may have a huge partition.
     pub(super) fn piecewise_window(
         &mut self,
@@ -45,15 +113,8 @@ impl Planner<'_> {
         largest_share: f64,
         width: f64,
     ) -> Option<Path> {
-        let edge_rows = window.edge_rows().filter(|&rows| rows <= MOST_EDGE_ROWS)?;
+        let edge_rows = self.edge_rows(window).filter(|_| self.is_worth_cutting(input, largest_share))?;
         let may_part_peers = !window.looks_at_peers();
-        if !self.rules().is_enabled(Rule::PiecewiseWindow)
-            || !self.is_worth_cutting(input, largest_share)
-            || window.order_by.is_empty() && !may_part_peers
-            || window.exprs().into_iter().any(Expr::is_volatile)
-        {
-            return None;
-        }
         let piece = self.columns.add("piece", Type::Int4);
         let segment = self.columns.add("segment", Type::Int4);
         let ranges = self.ranges(window.partition_by.clone(), window.order_by.clone());

@@ -17,8 +17,13 @@ impl Planner<'_> {
     pub(super) fn union(&mut self, columns: Vec<Column>, inputs: Vec<(Logical, Vec<Column>)>) -> Result<Choices> {
         let (inputs, input_columns): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let planned: Vec<Choices> = inputs.into_iter().map(|input| self.plan(input)).try_collect()?;
+        Ok(self.unite(columns, planned, &input_columns))
+    }
+
+    /// The union of inputs that have been planned, each of whose `input_columns` become `columns`.
+    pub(super) fn unite(&self, columns: Vec<Column>, planned: Vec<Choices>, input_columns: &[Vec<Column>]) -> Choices {
         let (profiles, paths): (Vec<_>, Vec<_>) = planned.into_iter().map(Choices::into_best).unzip();
-        let profile = united(&columns, &profiles, &input_columns);
+        let profile = united(&columns, &profiles, input_columns);
 
         let rank = |sites: &Sites| match sites {
             Sites::Spread => 0,
@@ -27,12 +32,12 @@ impl Planner<'_> {
             Sites::Anywhere => 3,
         };
         let sites = paths.iter().map(|path| path.locus.sites).min_by_key(rank).unwrap_or(Sites::Anywhere);
-        let mut candidates = vec![self.united_at(sites, paths.clone(), &columns, &input_columns, &profile)];
+        let mut candidates = vec![self.united_at(sites, paths.clone(), &columns, input_columns, &profile)];
         // A few rows on one site are not worth distributing, if the other inputs are as few.
         if sites == Sites::Spread && paths.iter().any(|path| path.locus.sites.is_single()) {
-            candidates.push(self.united_at(self.cluster.worker, paths, &columns, &input_columns, &profile));
+            candidates.push(self.united_at(self.cluster.worker, paths, &columns, input_columns, &profile));
         }
-        Ok(Choices::new(profile, candidates))
+        Choices::new(profile, candidates)
     }
 
     fn united_at(

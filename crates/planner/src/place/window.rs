@@ -33,7 +33,24 @@ impl Planner<'_> {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
             return self.window_by_totals(input, window);
         }
-        let Choices { mut profile, paths } = choices;
+        let last_rank = last_wanted_rank(&window, filter);
+        if let (None, Some(input)) = (last_rank, repeatable)
+            && let Some(split) = self.window_by_common_keys(input, &window, &choices)?
+        {
+            return Ok(split);
+        }
+        Ok(self.place_window(choices, &window, last_rank, last_rank.is_none()))
+    }
+
+    /// Rows ranked after `last_rank` may be left out. Huge partitions are cut only if `may_cut`.
+    pub(super) fn place_window(
+        &mut self,
+        input: Choices,
+        window: &Window,
+        last_rank: Option<i64>,
+        may_cut: bool,
+    ) -> Choices {
+        let Choices { mut profile, paths } = input;
         let width = profile.width();
         let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();
         let terms = keys.iter().map(|key| self.terms.of(key)).collect_vec();
@@ -46,12 +63,9 @@ impl Planner<'_> {
         let mut placed = Vec::new();
         let mut apart = Vec::new();
         let mut computed = Vec::new();
-        let last_rank = last_wanted_rank(&window, filter);
         for path in paths {
             let path = self.pin(self.fit_to_evaluate(path, window.exprs()));
-            if last_rank.is_none()
-                && let Some(piecewise) = self.piecewise_window(&path, &window, largest_share, width)
-            {
+            if may_cut && let Some(piecewise) = self.piecewise_window(&path, window, largest_share, width) {
                 computed.push(piecewise);
                 continue;
             }
@@ -61,7 +75,7 @@ impl Planner<'_> {
         let wanted = partitions * last_rank.unwrap_or(i64::MAX) as f64;
         // A scan in the order of the partitions is ranked a range at a time, if the window reads it directly.
         let is_clustered = key_profiles.iter().any(|key| key.clustering > 0.5);
-        let partition_top_n = |planner: &Self, path: Path, rows: f64| match partition_top_n_for(&window, last_rank) {
+        let partition_top_n = |planner: &Self, path: Path, rows: f64| match partition_top_n_for(window, last_rank) {
             Some(list) if !(is_clustered && matches!(path.operator, Operator::Scan(_))) => {
                 planner.partition_top_n(path, list, rows, width)
             }
@@ -71,13 +85,7 @@ impl Planner<'_> {
             && self.rules().is_enabled(Rule::PartialRanking)
         {
             let rows = (wanted * self.cluster.segments).min(cheapest.rows);
-            apart.push(self.first_ranks(
-                partition_top_n(self, cheapest.clone(), rows),
-                &window,
-                last_rank,
-                rows,
-                width,
-            ));
+            apart.push(self.first_ranks(partition_top_n(self, cheapest.clone(), rows), window, last_rank, rows, width));
         }
         for path in apart {
             if hash_keys.is_empty() || !is_forced {
@@ -101,7 +109,7 @@ impl Planner<'_> {
                 profile.add_unknown([*column]);
             }
         }
-        Ok(Choices::new(profile, computed))
+        Choices::new(profile, computed)
     }
 
     /// Puts a partition top-N on top, if there are enough rows to be worth it and more than the `wanted` that it will

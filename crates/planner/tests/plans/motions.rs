@@ -197,14 +197,18 @@ fn a_window_over_the_distribution_key_needs_no_motion() {
 }
 
 #[test]
-fn a_running_total_of_a_common_key_is_cut_into_pieces_but_a_moving_one_is_not() {
+fn a_window_over_a_common_key_is_cut_into_pieces_unless_a_piece_could_need_any_row_of_another() {
     let is_cut = |call: &str, window: &str| {
-        freight().explain(&format!("SELECT {call} OVER ({window}) FROM invoice_line")).contains("Partial Aggregate")
+        freight().explain(&format!("SELECT {call} OVER ({window}) FROM invoice_line")).contains("Piecewise Window")
     };
     assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date"));
     assert!(is_cut("row_number()", "ORDER BY invoice_id"));
     assert!(!is_cut("sum(amount)", "PARTITION BY shipment_id ORDER BY invoice_date"));
-    assert!(!is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date ROWS 3 PRECEDING"));
+    assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date ROWS 3 PRECEDING"));
+    assert!(is_cut("lag(amount, 2)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+    assert!(is_cut("ntile(10)", "ORDER BY amount"));
+    assert!(!is_cut("lag(amount, charge_code_id)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+    assert!(!is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date GROUPS 3 PRECEDING"));
     assert!(!is_cut("sum(amount::float8)", "PARTITION BY shipper_id ORDER BY invoice_date"));
 }
 

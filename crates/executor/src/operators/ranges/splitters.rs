@@ -194,11 +194,15 @@ impl Splitters {
                 search.after = std::hint::select_unpredictable(is_before, next, search.after);
             }
         }
+        // A splitter with a score of its own can cut at that score, whatever the later keys are.
+        let may_round = columns.sort_keys().len() > 1;
         for search in searches {
             let row = search.row as usize;
             let mut after = search.after as usize;
             let rest = &self.scores[after..search.end as usize];
-            if rest.first() == Some(&search.score) {
+            if may_round && rest.get(1) != Some(&search.score) {
+                after += usize::from(rest.first() == Some(&search.score));
+            } else if rest.first() == Some(&search.score) {
                 let tied = after..after + rest.partition_point(|&score| score == search.score);
                 let compare = |splitter| columns.compare(columns.sort_keys(), (&self.keys, splitter), (&keys, row));
                 after = partition_point(tied.clone(), |splitter| compare(splitter).is_le());
