@@ -1,12 +1,14 @@
--- Windows, percentiles and arrays over partitions so large that the segments share them.
+-- Windows, percentiles and arrays over partitions that the segments share.
 
 CREATE TABLE skewed (id int, shipper int, region text, day date, amount numeric(12,2), score float8, note text) DISTRIBUTED BY (id);
 INSERT INTO skewed
 SELECT n, CASE WHEN n % 10 < 7 THEN NULL WHEN n % 10 < 9 THEN 1 ELSE n % 5000 END, 'region ' || (n % 50 = 0),
     CASE WHEN n % 97 > 0 THEN date '2025-01-01' + n * 31 % 200 END, CASE WHEN n % 7 > 0 THEN n * 13 % 100003 * 0.25 END,
     n * 7 % 50021 / 8.0, 'note ' || n * 11 % 70001
-FROM generate_series(1, 400000) n;
+FROM generate_series(1, 12000) n;
 ANALYZE;
+-- This makes the planner cut partitions of any size, into pieces of a few rows.
+SET ledgerline.exaggeration = 1;
 
 -- Each result is multiplied by something of its own row, so that the sums show results on the wrong rows.
 SELECT sum(a * (id % 13)), sum(b * (id % 13)), sum(c * (id % 13)), sum(d * (id % 13)), sum(floor(e * 4096) * (id % 13)), sum(floor(f * 4096))
@@ -32,8 +34,7 @@ FROM skewed GROUP BY region;
 SELECT mode() WITHIN GROUP (ORDER BY day), percentile_disc(0.999) WITHIN GROUP (ORDER BY amount), count(amount) FROM skewed;
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY score), count(*) FROM skewed WHERE id * id::bigint < 0;
 
--- The whole array would be 80 MB.
-SELECT (array_agg(repeat(note, 20) ORDER BY day, id))[1] FROM skewed;
+SELECT (array_agg(note ORDER BY day, id))[1] FROM skewed;
 SELECT region, count(*), (array_agg(note ORDER BY day DESC, id))[2], (array_agg(amount ORDER BY day DESC, id))[3],
     (array_agg(id ORDER BY score, id) FILTER (WHERE id % 50 = 1))[1]
 FROM skewed GROUP BY region;
