@@ -140,6 +140,7 @@ SPILLS = {
     "group": query(f"SELECT max(n) FROM (SELECT pad, count(*) AS n FROM {FAT} a GROUP BY 1) g"),
     "distincts": query("SELECT " + ", ".join(f"count(DISTINCT event_id / {n})" for n in range(1, 21)) + " FROM shipment_event"),
     "percentiles": query(f"SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY pad), percentile_cont(0.9) WITHIN GROUP (ORDER BY event_id) FROM {FAT} a"),
+    "first_element": query(f"SELECT (array_agg(pad ORDER BY event_id DESC))[1], count(*) FROM {FAT} a"),
     "top_k": query(f"SELECT * FROM {FAT} a ORDER BY shipper_id, pad OFFSET 900000 LIMIT 10"),
     "set_operations": query(f"SELECT count(*) FROM (SELECT pad FROM {FAT} a EXCEPT ALL (SELECT pad FROM {FAT} b INTERSECT SELECT pad FROM {FAT} c WHERE shipper_id > 3)) s"),
     "shared_cte": query(f"WITH f AS MATERIALIZED {FAT} SELECT (SELECT max(pad) FROM f), (SELECT min(pad) FROM f)"),

@@ -80,10 +80,20 @@ impl Aggregate {
         }
     }
 
+    /// Whether combining the results over parts gives the very same value as taking each row in turn. Floats would be
+    /// rounded otherwise.
+    pub fn combines_exactly(&self) -> bool {
+        self.is_decomposable() && !self.is_rounded()
+    }
+
+    fn is_rounded(&self) -> bool {
+        let is_float_sum = self.function == AggregateFunction::Sum && matches!(self.ty, Type::Float4 | Type::Float8);
+        is_float_sum || self.function == AggregateFunction::Moments
+    }
+
     /// Floats are rounded at each step, so a sum that has an ORDER BY must take its terms in that order.
     pub fn is_ordered_float_sum(&self) -> bool {
-        let is_float_sum = self.function == AggregateFunction::Sum && matches!(self.ty, Type::Float4 | Type::Float8);
-        (is_float_sum || self.function == AggregateFunction::Moments) && !self.order_by.is_empty()
+        self.is_rounded() && !self.order_by.is_empty()
     }
 
     /// Whether its result shows the order in which the rows happened to come.

@@ -148,6 +148,8 @@ pub enum Rule {
     PartialRanking,
     /// Computes totals over whole window partitions by a grouping and a join.
     WindowToAggregate,
+    /// Computes a window over one row for each group of peers, if those are few, and joins the results back on.
+    WindowOverPeerGroups,
     /// Cuts a huge window partition into ranges of its order, which the segments share.
     #[strum(to_string = "piecewise_window", serialize = "parallel_prefix_sum")]
     PiecewiseWindow,

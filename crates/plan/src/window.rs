@@ -1,7 +1,6 @@
 //! Window functions that share a partitioning and an order.
 
-use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
-use model::Type;
+use expr::{Aggregate, Column, Expr, SortKey};
 
 /// Adds one column to each row for each call.
 #[derive(Clone, Debug, PartialEq)]
@@ -167,11 +166,7 @@ impl WindowCall {
             FirstValue(_) | LastValue(_) => of_frame()?.checked_add(1),
             NthValue(_, n) => of_frame()?.checked_add(constant(n)?),
             Aggregate(aggregate) if [start, end].contains(&&FrameBound::Unbounded) => {
-                // The totals of pieces would be rounded otherwise than a sum that takes each row in turn.
-                let is_rounded = aggregate.function == AggregateFunction::Moments
-                    || aggregate.function == AggregateFunction::Sum
-                        && matches!(aggregate.ty, Type::Float4 | Type::Float8);
-                of_frame().filter(|_| aggregate.is_decomposable() && !is_rounded)
+                of_frame().filter(|_| aggregate.combines_exactly())
             }
             Aggregate(_) => of_frame(),
         }

@@ -21,7 +21,7 @@ async fn set_hogs_on_a_cluster(options: &str) -> String {
 #[tokio::test]
 async fn every_operator_finishes_on_more_rows_than_fit() {
     let hogs = "inner_join full_join anti_join not_in one_key null_key group distincts top_k set_operations shared_cte";
-    set_hogs_on_a_cluster(&format!("--rows 2000000 --clients 1 {hogs} delete_all update_all")).await;
+    set_hogs_on_a_cluster(&format!("--rows 2000000 --clients 1 {hogs} first_element delete_all update_all")).await;
 }
 
 #[tokio::test]

@@ -289,6 +289,13 @@ WHERE place <= 2;
 SELECT sum(total % id) FROM (SELECT id, sum(id) OVER (PARTITION BY g) AS total FROM long) l;
 -- does not fire: window_to_aggregate
 SELECT sum(total % id) FROM (SELECT id, max(id) OVER (PARTITION BY g ORDER BY id) AS total FROM long) l;
+-- fires: window_over_peer_groups
+SELECT sum(a % id), sum(b % id), sum(c % id), sum(d % id) FROM (
+    SELECT id, rank() OVER w AS a, dense_rank() OVER w AS b, sum(id) OVER (w RANGE 1 PRECEDING) AS c,
+        count(*) OVER (w GROUPS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) AS d
+    FROM long WINDOW w AS (ORDER BY g DESC)) l;
+-- does not fire: window_over_peer_groups
+SELECT sum(total) FROM (SELECT count(*) OVER (ORDER BY g ROWS UNBOUNDED PRECEDING) AS total FROM long) l;
 -- fires: piecewise_window
 SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id) AS total FROM long) l;
 -- does not fire: piecewise_window

@@ -56,7 +56,8 @@ impl Planner<'_> {
         window.edge_rows().filter(|&rows| may_be_cut && rows <= MOST_EDGE_ROWS)
     }
 
-    /// The union of two windows, if that is worth it: one in pieces for the common keys, and a plain one for the rest.
+    /// The union of two windows, if that is worth it: one in pieces or by totals for the common keys, and a plain one
+    /// for the rest.
     /// `input` must give the same rows each time that it is read, and `planned` is what planning it gave.
     pub(super) fn window_by_common_keys(
         &mut self,
@@ -67,10 +68,17 @@ impl Planner<'_> {
         let profile = &planned.profile;
         let largest_share = window.partition_by.iter().map(|key| profile.of(key).largest_share()).product();
         let common = window.partition_by.iter().find_map(|key| self.common_values(key, profile));
-        let is_cut = self.edge_rows(window).is_some() && self.is_worth_cutting(&planned.paths[0], largest_share);
-        let Some((key, values)) = common.filter(|_| is_cut && self.rules().try_fire(Rule::CommonKeyWindowSplit)) else {
+        let Some((key, values)) = common.filter(|_| self.is_worth_cutting(&planned.paths[0], largest_share)) else {
             return Ok(None);
         };
+        let mut common_rows = profile.clone();
+        common_rows.filter(&is_among(key, &values));
+        let totals_rule = self.totals_rule(window, &common_rows);
+        if totals_rule.is_none() && self.edge_rows(window).is_none()
+            || !self.rules().try_fire(Rule::CommonKeyWindowSplit)
+        {
+            return Ok(None);
+        }
         let whole = Logical::Window { input: Box::new(input), window: window.clone() };
         let mut branches = Vec::new();
         let mut branch_columns = Vec::new();
@@ -78,18 +86,14 @@ impl Planner<'_> {
             let (copy, renamed) = whole.duplicate(self.columns);
             branch_columns.push(copy.outputs());
             let Logical::Window { input, window } = copy else { unreachable!("it is a copy of a window") };
-            let key = Expr::from(renamed[&key.id]);
-            let compare = |op| {
-                values.iter().map(|value| Expr::Compare(op, Box::new(key.clone()), Box::new(value.clone()))).collect()
-            };
-            let condition = match is_common {
-                true => any(compare(CompareOp::Eq)),
-                false => any(vec![Expr::all(compare(CompareOp::NotEq)), Expr::IsNull(Box::new(key.clone()))]),
-            };
+            let key = renamed[&key.id];
+            let condition = if is_common { is_among(key, &values) } else { is_not_among(key, &values) };
             let outputs = ids(&input.outputs());
             let rows = rewrite(input.filter(condition), &outputs, self.columns, self.environment.context);
-            let rows = self.plan(rows)?;
-            branches.push(self.place_window(rows, &window, None, is_common));
+            branches.push(match totals_rule.filter(|_| is_common) {
+                Some(rule) => self.window_by_totals(rows, window, rule)?,
+                None => self.plan(rows).map(|rows| self.place_window(rows, &window, None, is_common))?,
+            });
         }
         Ok(Some(self.unite(whole.outputs(), branches, &branch_columns)))
     }
@@ -126,4 +130,17 @@ impl Planner<'_> {
         let cost = cost::sort(volume) + cost::copy(volume);
         Some(moved.then(Operator::PiecewiseWindow(piecewise), input.rows, cost).made_by(Rule::PiecewiseWindow))
     }
+}
+
+fn comparisons(key: Column, op: CompareOp, values: &[Expr]) -> Vec<Expr> {
+    values.iter().map(|value| Expr::Compare(op, Box::new(key.into()), Box::new(value.clone()))).collect()
+}
+
+fn is_among(key: Column, values: &[Expr]) -> Expr {
+    any(comparisons(key, CompareOp::Eq, values))
+}
+
+/// True of exactly the rows of which [`is_among`] is not.
+fn is_not_among(key: Column, values: &[Expr]) -> Expr {
+    any(vec![Expr::all(comparisons(key, CompareOp::NotEq, values)), Expr::IsNull(Box::new(key.into()))])
 }

@@ -29,9 +29,9 @@ impl Planner<'_> {
         let outputs = input.outputs();
         let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;
-        if self.suits_totals(&window, &choices.profile) && self.rules().try_fire(Rule::WindowToAggregate) {
+        if let Some(rule) = self.totals_rule(&window, &choices.profile) {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
-            return self.window_by_totals(input, window);
+            return self.window_by_totals(input, window, rule);
         }
         let last_rank = last_wanted_rank(&window, filter);
         if let (None, Some(input)) = (last_rank, repeatable)

@@ -201,15 +201,22 @@ fn a_window_over_a_common_key_is_cut_into_pieces_unless_a_piece_could_need_any_r
     let is_cut = |call: &str, window: &str| {
         freight().explain(&format!("SELECT {call} OVER ({window}) FROM invoice_line")).contains("Piecewise Window")
     };
-    assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+    assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date, invoice_id"));
     assert!(is_cut("row_number()", "ORDER BY invoice_id"));
     assert!(!is_cut("sum(amount)", "PARTITION BY shipment_id ORDER BY invoice_date"));
     assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date ROWS 3 PRECEDING"));
     assert!(is_cut("lag(amount, 2)", "PARTITION BY shipper_id ORDER BY invoice_date"));
     assert!(is_cut("ntile(10)", "ORDER BY amount"));
     assert!(!is_cut("lag(amount, charge_code_id)", "PARTITION BY shipper_id ORDER BY invoice_date"));
-    assert!(!is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date GROUPS 3 PRECEDING"));
+    assert!(!is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_id GROUPS 3 PRECEDING"));
     assert!(!is_cut("sum(amount::float8)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+}
+
+#[test]
+fn a_common_keys_moving_total_by_days_is_computed_from_its_daily_totals() {
+    let window = "PARTITION BY shipper_id ORDER BY invoice_date RANGE INTERVAL '7 days' PRECEDING";
+    let plan = freight().explain(&format!("SELECT sum(amount) OVER ({window}) FROM invoice_line"));
+    assert!(plan.contains("Group Key: invoice_line.shipper_id, invoice_line.invoice_date"), "{plan}");
 }
 
 #[test]
