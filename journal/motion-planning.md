@@ -70,7 +70,6 @@ milliseconds of processor time over all processes, best of 3, from two rounds on
 ## Not done
 
 - Hot keys come only from statistics and from the NULLs that outer joins add, not from watching a running query, and only
-  for joins on one key. A window's largest partition is still on one segment, unless it is a
-  [running total](sorting-and-windows.md).
+  for joins on one key. A window's largest partitions are [cut by a sample](range-partitioning.md).
 - No stage is planned again once true sizes are known.
 - A redistribution is to one segment or to all; there is no width in between. [many-segments.md](many-segments.md) has what a large cluster does instead.

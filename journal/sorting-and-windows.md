@@ -49,6 +49,15 @@ Nanoseconds a word, for 48,000 words, the best of seven, from a throwaway harnes
 The guess was that mispredicted branches in the small piles were the cost. Removing them wins only when the piles are even,
 and real keys cluster. `9329197` goes back. At 400,000 uniform words the standard library was slightly ahead (17.9 against 19.4).
 
+## Small partitions with wide keys
+
+In `scattered`, `dwell_time` has 2.5 million partitions of ten, whose ids follow no order. Three changes came from its profile. Partitions are
+numbered by a hash table, so that the first digit has room for the sort key. Ties of up to 16 words are sorted by counting the lesser ones, in vector registers.
+Sort keys that nothing needs afterwards are not gathered. The sort fell from 11.2% of the query's processor time to 8.3%, and the gather from 6.4% to 3.9%.
+
+The aim was a third of the query's cost, and the sort could never give that. Putting rows into buckets takes 26%, reading them back about 6%, and the functions themselves 2%.
+So the planned `lag` over whole batches with boundary masks was not built.
+
 ## Sorting strings
 
 At first every string was replaced by its rank. That is ideal for a few distinct values, but hashes and sorts all of a
@@ -56,6 +65,8 @@ column of names before the real sort begins: 284, 349 and 492 ns in the three bu
 distinct, `c97936f` reads their bytes as numbers instead, after any common prefix: 177, 255 and 374 ns in alternating runs.
 
 ## A running total in pieces
+
+This has since been replaced by [a general mechanism](range-partitioning.md).
 
 In `rebate_threshold` one shipper has 3.7 million rows, which one worker sorted and summed while the cluster waited. The
 pieces of such a partition could be shared between one segment's workers, but that helps 192 segments no more than 8. So `44d7873`

@@ -123,11 +123,23 @@ impl Ranking {
         let call = WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() };
         let partition_by = keys.iter().map(|key| Expr::from(*key)).collect();
         let window = Window { partition_by, order_by, calls: vec![(number, call)] };
+        let mut computed = Vec::new();
         for (_, array) in &mut self.arrays {
+            // A value that can fail is computed for every row, as it would have been.
+            let element = &mut array.args[0];
+            let values = if element.meaning() == Some(Meaning::ArrayOfArguments) {
+                element.children_mut()
+            } else {
+                vec![element]
+            };
+            for value in values.into_iter().filter(|value| value.can_fail()) {
+                let column = columns.add("element", value.ty());
+                computed.push((column, std::mem::replace(value, column.into())));
+            }
             array.filter = None;
             array.order_by = vec![SortKey { expr: number.into(), descending: false, nulls_first: false }];
         }
-        Logical::Window { input: Box::new(input.filter(filter.unwrap_or(Expr::TRUE))), window }
+        Logical::Window { input: Box::new(input.filter(filter.unwrap_or(Expr::TRUE)).extend(computed)), window }
             .filter(Expr::Compare(CompareOp::LtEq, Box::new(number.into()), Box::new(Expr::bigint(self.length))))
             .aggregate(keys, self.arrays)
     }

@@ -27,6 +27,7 @@ FROM (SELECT id, sum(amount) OVER (w ROWS BETWEEN 3 PRECEDING AND 2 FOLLOWING) a
 -- Rows that tie are dealt out among the pieces, and must still be numbered once each.
 SELECT count(DISTINCT n), max(n), sum(n) FILTER (WHERE region = 'region true')
 FROM (SELECT region, row_number() OVER (ORDER BY region) n FROM skewed) s;
+SELECT count(DISTINCT n), max(n) FROM (SELECT row_number() OVER () n FROM skewed) s;
 
 SELECT region, count(*), avg(amount), percentile_disc(ARRAY[0, 0.25, 0.5, 1]) WITHIN GROUP (ORDER BY note),
     percentile_cont(0.3) WITHIN GROUP (ORDER BY score DESC) FILTER (WHERE id % 3 > 0)
@@ -38,4 +39,5 @@ SELECT (array_agg(note ORDER BY day, id))[1] FROM skewed;
 SELECT region, count(*), (array_agg(note ORDER BY day DESC, id))[2], (array_agg(amount ORDER BY day DESC, id))[3],
     (array_agg(id ORDER BY score, id) FILTER (WHERE id % 50 = 1))[1]
 FROM skewed GROUP BY region;
+SELECT (array_agg(1 / (id - 9000) ORDER BY id))[1] FROM skewed;
 SELECT (array_agg(id ORDER BY id))[1], (array_agg(id ORDER BY id DESC))[1] FROM skewed WHERE id < 0;
