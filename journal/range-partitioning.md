@@ -43,7 +43,22 @@ Only those with numbers were built.
 `scattered` with 100 million events, on 8 segments that share one VM of 8 cores; one client; the mean of two runs. Each query is a checksum over
 the window's results for 25 million events, and gave the same before and after. With only 8 cores, wall time can fall to no less than an eighth of processor time.
 
-MEASURED
+| Seconds: wall, and processor | Before | After |
+| --- | --- | --- |
+| `ntile(100)` over everything | 1.96, 3.0 | 0.45, 3.1 |
+| `rank` over everything, with ties | 0.87, 1.5 | 0.33, 2.3 |
+| `row_number` over everything, nearly in order already | 0.57, 3.9 | 0.49, 3.4 |
+| `lag` by shipper | 1.50, 5.4 | 0.81, 5.6 |
+| Sum of the last seven rows by shipper | 1.97, 6.4 | 0.83, 5.8 |
+| Sum of the last seven days by shipper | 0.97, 4.3 | 0.47, 3.4 |
+| Two percentiles of three groups | 1.66, 6.0 | 0.47, 3.3 |
+| One median of timestamps | 0.60, 1.5 | 0.16, 1.1 |
+| One mode | 0.99, 1.8 | 0.01, 0.07 |
+| `(array_agg(..))[1]` by shipper | 53200 | 0.08, 0.5 |
+| `rebate_threshold`, in two alternating rounds | 0.35, 2.46 and 0.31, 2.07 | 0.35, 2.38 and 0.34, 2.28 |
+
+The VM's speed drifted by up to a fifth between rounds, so smaller differences in processor time mean little.
+Coarsening made `customer_reach` dearer, 0.32 s against 0.23, so below 4 million rows a group's percentiles of one number are still selected on one segment.
 
 We expected cutting to save processor time as well, since pieces are sorted in cache. It does not: holding the rows, searching the splitters, and writing the
 sorted pieces aside cost more than the merge that they replace. The first search went row by row, and took 45% of a median's time.

@@ -309,9 +309,9 @@ SELECT mode() WITHIN GROUP (ORDER BY id % 1001 / 2 DESC), percentile_disc(0.4) W
 -- does not fire: weighted_percentiles
 SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY g), length(string_agg(g::text, '')) FROM long;
 -- fires: percentile_coarsening
-SELECT percentile_cont(ARRAY[0, 0.3, 0.5]) WITHIN GROUP (ORDER BY id DESC), count(*) FROM long;
+SELECT percentile_disc(ARRAY[0, 0.3, 0.5]) WITHIN GROUP (ORDER BY id::text DESC), count(*) FROM long;
 -- does not fire: percentile_coarsening
-SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY g) FROM long;
+SELECT mode() WITHIN GROUP (ORDER BY id / 2) FROM long;
 
 -- Scans.
 

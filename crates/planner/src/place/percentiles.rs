@@ -6,7 +6,7 @@
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
-use model::{MotionId, Rule, Type, Value};
+use model::{Layout, MotionId, Rule, Type, Value};
 use plan::physical::{Coarsen, Operator};
 
 use super::Planner;
@@ -20,6 +20,8 @@ use crate::rewrite::{Combination, combine};
 const FEW_VALUES: f64 = 20e3;
 /// About how many values a coarsened column has, apart from those near its percentiles.
 const COARSE_VALUES: f64 = 256.0;
+/// One segment selects the percentiles of so many numbers in less processor time than coarsening takes, and soon enough.
+const MOST_SELECTED_ROWS: f64 = 4e6;
 /// The finer groups multiply with each further expression.
 const MOST_EXPRESSIONS: usize = 3;
 
@@ -30,13 +32,17 @@ impl Planner<'_> {
         let (folds, ordered): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
         let values: Vec<Expr> = ordered.iter().map(|(_, aggregate)| value_of(aggregate)).collect::<Option<_>>()?;
         let key_profiles = keys.iter().map(|key| grouping.input.of(&(*key).into())).collect_vec();
-        let largest_share = key_profiles.iter().map(|key| key.largest_share()).product();
+        let largest_share: f64 = key_profiles.iter().map(|key| key.largest_share()).product();
         let mut exprs = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         if !(1..=MOST_EXPRESSIONS).contains(&values.iter().unique().count())
             || !self.rules().is_enabled(Rule::WeightedPercentiles)
             || !self.is_worth_cutting(input, largest_share)
             || exprs.any(|expr| expr.is_volatile() || expr.needs_coordinator())
         {
+            return None;
+        }
+        let is_small = largest_share * input.rows < MOST_SELECTED_ROWS && self.environment.options.exaggeration == 0;
+        if is_small && can_be_selected(&ordered, &values) {
             return None;
         }
 
@@ -99,6 +105,13 @@ impl Planner<'_> {
         let coarsened = input.then(Operator::Coarsen(coarsen), rows, cost::keep(volume) + 2.0 * cost::scatter(volume));
         (coarsened.made_by(Rule::PercentileCoarsening), column)
     }
+}
+
+/// Whether they are all percentiles of one number, which a segment finds without sorting.
+fn can_be_selected(aggregates: &[(Column, Aggregate)], values: &[Expr]) -> bool {
+    values.iter().all_equal()
+        && matches!(values[0].ty().layout(), Layout::I32 | Layout::I64 | Layout::F64)
+        && aggregates.iter().all(|(_, aggregate)| aggregate.function != AggregateFunction::Mode)
 }
 
 /// What a mode, or a percentile of a constant fraction, is taken of. It is NULL for the rows that a FILTER refuses.
