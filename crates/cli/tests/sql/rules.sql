@@ -102,6 +102,10 @@ SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 
 FROM fact GROUP BY ROLLUP (1);
 -- does not fire: sum_without_zeros
 SELECT sum(coalesce(amount, 1)), sum(DISTINCT coalesce(amount, 0)) FROM fact;
+-- fires: sum_offset_factoring
+SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
+-- does not fire: sum_offset_factoring
+SELECT sum(d + 1), sum(d + 2), sum(3 - d), sum(DISTINCT d + 4), sum(d + 5) FILTER (WHERE id > 9) FROM fact;
 -- fires: distinct_aggregate_expansion
 SELECT grp, count(DISTINCT low), sum(DISTINCT id % 3), count(*) FROM dim GROUP BY grp;
 -- does not fire: distinct_aggregate_expansion
@@ -142,6 +146,14 @@ SELECT a, name FROM tiny LEFT JOIN (SELECT * FROM dim WHERE id < 3) d ON a = id;
 WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1 AND y.grp = 2;
 -- does not fire: cte_predicate_pushdown
 WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1;
+-- fires: set_operation_to_join
+SELECT a, b FROM tiny EXCEPT SELECT sparse, d % 8 FROM fact;
+-- fires: set_operation_to_join
+SELECT sparse FROM fact INTERSECT SELECT a FROM tiny;
+-- does not fire: set_operation_to_join
+SELECT grp FROM dim INTERSECT ALL SELECT d FROM fact WHERE id < 300;
+-- does not fire: set_operation_to_join
+SELECT d % 7 FROM fact EXCEPT SELECT a FROM tiny;
 -- fires: semi_join_conversion
 SELECT * FROM tiny WHERE NOT EXISTS (SELECT 1 FROM dim WHERE id = a);
 -- does not fire: semi_join_conversion
@@ -158,6 +170,11 @@ SELECT a FROM tiny WHERE b > 100;
 SELECT name || '!' FROM (SELECT * FROM dim ORDER BY id) d LIMIT 3;
 -- does not fire: limit_pushdown
 SELECT name || '!' FROM dim;
+-- fires: projection_after_limit
+SELECT upper(name), grp + 1 FROM dim ORDER BY low DESC LIMIT 3;
+-- The sort needs one, and the other could fail.
+-- does not fire: projection_after_limit
+SELECT upper(name), substr(name, 6)::int FROM dim ORDER BY 1 LIMIT 3;
 -- fires: sort_elimination
 SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
 -- does not fire: sort_elimination
@@ -263,6 +280,15 @@ SELECT count(*) FROM generate_series(1, 20000) n;
 SELECT tag, count(*) FROM fact GROUP BY tag;
 -- does not fire: partial_aggregation
 SELECT grp, string_agg(name, ',' ORDER BY name) FROM dim GROUP BY grp;
+-- fires: grouping_subset_motion
+SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY day ORDER BY k) AS n FROM (SELECT DISTINCT day, k FROM fact) pairs) ranked;
+-- Most rows have one value of the subset.
+-- does not fire: grouping_subset_motion
+SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY hot ORDER BY k) AS n FROM (SELECT DISTINCT hot, k FROM fact) pairs) ranked;
+-- fires: single_stage_distinct
+SELECT max(ids), sum(total) FROM (SELECT k, count(DISTINCT id) AS ids, sum(DISTINCT amount) AS total FROM fact GROUP BY k) groups;
+-- does not fire: single_stage_distinct
+SELECT tag, count(DISTINCT k) FROM fact GROUP BY tag;
 SET ledgerline.grid_width = 2;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;
@@ -276,6 +302,11 @@ SELECT id FROM dim ORDER BY name OFFSET 3;
 SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
 -- does not fire: partial_limit
 SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
+-- fires: late_materialization
+SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
+-- Every row survives.
+-- does not fire: late_materialization
+SELECT count(tag), sum(v), max(at), max(n) FROM (SELECT *, row_number() OVER (PARTITION BY d) AS n FROM fact) f;
 -- fires: partition_top_n
 SELECT id FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place <= 2;
 -- does not fire: partition_top_n
@@ -319,6 +350,16 @@ SELECT mode() WITHIN GROUP (ORDER BY id / 2) FROM long;
 SELECT count(*) FROM long WHERE id < 100;
 -- does not fire: zone_map_pruning
 SELECT count(*) FROM long WHERE g = 1;
+-- fires: top_n_pruning
+SELECT id FROM fact WHERE d > 3 ORDER BY at DESC, id LIMIT 5;
+-- The filter could fail on a row that would be skipped.
+-- does not fire: top_n_pruning
+SELECT id FROM fact WHERE 1000 / (d + 1) > 3 ORDER BY at DESC, id LIMIT 5;
+-- fires: metadata_aggregation
+SELECT count(*), count(sparse), min(at), max(amount) FROM fact WHERE id > 20;
+-- The zone of a text has only its first bytes.
+-- does not fire: metadata_aggregation
+SELECT count(*), max(tag) FROM fact;
 -- fires: range_filter_fusion
 SELECT count(*) FROM fact WHERE k BETWEEN 100 AND 200;
 -- does not fire: range_filter_fusion
@@ -377,17 +418,33 @@ SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FROM dim;
 SELECT d, mode() WITHIN GROUP (ORDER BY day) FROM fact GROUP BY d;
 -- does not fire: partitioned_sort_aggregation
 SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
+-- fires: hash_distinct_aggregation
+SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DISTINCT tag) AS tags FROM fact GROUP BY k) groups;
+-- does not fire: hash_distinct_aggregation
+SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
 SET ledgerline.grid_width = 2;
 -- fires: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
+-- fires: narrow_motion_buffers
+SELECT count(DISTINCT k) FROM fact;
+-- does not fire: narrow_motion_buffers
+SELECT count(*) FROM fact;
+-- fires: deferred_motion_wakeups
+SELECT sum(k) FROM fact;
+-- does not fire: deferred_motion_wakeups
+SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 -- fires: perfect_hash_grouping
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping
 SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
 -- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
+-- fires: uncoded_group_keys
+SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
+-- does not fire: uncoded_group_keys
+SELECT count(*), min(tag) FROM (SELECT DISTINCT k, tag FROM fact) pairs;
 -- fires: partial_aggregation_bypass
 SELECT count(*), sum(n) FROM (SELECT id % 1000000 + g AS k, count(*) AS n FROM long GROUP BY ROLLUP (1)) groups;
 -- does not fire: partial_aggregation_bypass

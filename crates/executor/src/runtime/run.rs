@@ -192,7 +192,7 @@ impl Run {
                     BreakerKind::Coarsen => collective(ranges::coarsen::coarsen(node, &setup)?),
                     BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
-                let workers = workers.into_iter().map(coalesce).collect();
+                let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
                 let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 let breaker = match collective {

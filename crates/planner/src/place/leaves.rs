@@ -14,6 +14,7 @@ use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
 
 use super::Planner;
+use super::fetch::{ADDRESS_BYTES, Stored};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
@@ -46,6 +47,8 @@ impl Planner<'_> {
         let mut profile = self.stored_profile(&scan);
         let mut filters = predicate.into_conjuncts();
         let locus = self.stored_locus(&scan, &filters)?;
+        self.scanned_widths.extend(profile.columns.iter().map(|(id, column)| (*id, column.width)));
+        self.prepare_to_fetch(&scan, &filters, &mut profile);
 
         // Those that can fail go last and in the query's order, as an earlier one may be their guard.
         let rank = |filter: &Expr| {
@@ -57,7 +60,9 @@ impl Planner<'_> {
         }
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
         let mut read = Volume { rows: profile.rows * stored_share, width: profile.width() };
+        let mut text_cost = 0.0;
         for filter in &filters {
+            text_cost += profile.rows * stored_share * self.long_text_cost(filter);
             let bounded = as_bound(filter).and_then(|(subject, ..)| widened_column(subject));
             let clustering = bounded.map_or(0.0, |column| profile.columns[&column.id].clustering);
             read.rows *= 1.0 - clustering * (1.0 - profile.filter(filter));
@@ -66,7 +71,7 @@ impl Planner<'_> {
         let tested = profile.width_of(columns_of(&filters));
         read.width =
             tested + (read.width - tested) * (SPARSE_ROW_COST * profile.rows * stored_share / read.rows).min(1.0);
-        let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len());
+        let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len()) + text_cost;
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
@@ -74,6 +79,21 @@ impl Planner<'_> {
         let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { resident_row_ids, ..path }))
+    }
+
+    /// Offers a scan's columns for fetching late. Those that are already expected to be fetched weigh no more than
+    /// their address, unless the scan's own filters read them.
+    fn prepare_to_fetch(&mut self, scan: &Scan, filters: &[Expr], profile: &mut Profile) {
+        let widths = profile.columns.iter().map(|(id, column)| (*id, column.width)).collect();
+        let statistics = self.environment.statistics.get(&scan.table.id).map(|statistics| &**statistics);
+        self.consider_fetching(Stored::new(widths, profile.rows, statistics));
+        let tested = columns_of(filters);
+        let mut address = ADDRESS_BYTES;
+        for (_, column) in
+            profile.columns.iter_mut().filter(|(id, _)| self.deferred.contains(id) && !tested.contains(id))
+        {
+            column.width = std::mem::take(&mut address);
+        }
     }
 
     fn stored_profile(&self, scan: &Scan) -> Profile {

@@ -9,6 +9,8 @@
 
 mod aggregate;
 mod cte;
+mod fetch;
+mod interesting_keys;
 mod join_tree;
 mod leaves;
 mod motion;
@@ -22,9 +24,9 @@ mod write;
 
 use std::collections::HashMap;
 
-use expr::{Column, Expr};
+use expr::{Column, ColumnId, Expr};
 use model::catalog::Distribution;
-use model::{Result, Rules};
+use model::{Result, Rule, Rules};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
@@ -36,7 +38,7 @@ pub use motion::{Cluster, Move};
 use crate::estimate::Profile;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
-use crate::scalar::ids;
+use crate::scalar::{ColumnSet, ids};
 use crate::{Environment, cost, rewrite};
 
 pub struct Planner<'a> {
@@ -45,6 +47,7 @@ pub struct Planner<'a> {
     pub columns: &'a mut Columns,
     pub terms: Terms,
     search_joins: JoinSearch,
+    interesting_keys: interesting_keys::InterestingKeys,
     /// What the scans of each CTE will find.
     spools: HashMap<CteId, cte::Spool>,
     /// The CTEs' definitions, in the order in which they run.
@@ -53,9 +56,21 @@ pub struct Planner<'a> {
     changing: Vec<CteId>,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
+    /// The mean size of each column of the scans that have been placed.
+    scanned_widths: HashMap<ColumnId, f64>,
+    /// The columns that the client gets.
+    outputs: &'a [Column],
+    /// Whether columns may be [fetched late](fetch), and the scans for which that may pay.
+    may_fetch: bool,
+    wide_scans: Vec<fetch::Stored>,
+    /// The scanned columns that an earlier placement of this plan fetched late.
+    deferred: ColumnSet,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
+///
+/// If some columns turn out to be worth [fetching late](fetch), the rows are narrower than placement took them to be.
+/// So the plan is placed once more, without the weight of those columns.
 pub fn place(
     root: Logical,
     outputs: &[Column],
@@ -63,6 +78,32 @@ pub fn place(
     environment: &Environment,
     search_joins: JoinSearch,
 ) -> Result<Path> {
+    let drops_rows =
+        |node: &Logical| matches!(node, Logical::Limit { .. } | Logical::Window { .. } | Logical::Join { .. });
+    let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)
+        && rewrite::contains(&root, &drops_rows)
+        && !rewrite::contains(&root, &|node| matches!(node, Logical::Delete { .. }));
+    let mut place = |root, deferred| place_once(root, outputs, columns, environment, search_joins, deferred);
+    if !may_fetch {
+        return Ok(place(root, None)?.0);
+    }
+    let (first, deferred) = place(root.clone(), Some(ColumnSet::new()))?;
+    if deferred.is_empty() {
+        return Ok(first);
+    }
+    let (second, deferred_again) = place(root, Some(deferred.clone()))?;
+    Ok(if deferred.is_subset(&deferred_again) { second } else { first })
+}
+
+/// Returns the path, and the scanned columns that it fetches late. With `None` for `deferred`, it fetches none.
+fn place_once(
+    root: Logical,
+    outputs: &[Column],
+    columns: &mut Columns,
+    environment: &Environment,
+    search_joins: JoinSearch,
+    deferred: Option<ColumnSet>,
+) -> Result<(Path, ColumnSet)> {
     let touches_tables = rewrite::contains(&root, &|node| matches!(node, Logical::Scan(_)) || node.writes());
     let has_partial_copies = rewrite::contains(&root, &|node| {
         matches!(node, Logical::Delete { table, .. }
@@ -75,16 +116,24 @@ pub fn place(
         columns,
         terms: Terms::default(),
         search_joins,
+        interesting_keys: interesting_keys::InterestingKeys::of(&root),
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
         has_partial_copies,
+        scanned_widths: HashMap::new(),
+        outputs,
+        may_fetch: deferred.is_some(),
+        wide_scans: Vec::new(),
+        deferred: deferred.unwrap_or_default(),
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));
     let gathered = paths.into_iter().map(|path| planner.gather(path, Sites::Coordinator, width)).collect();
     let (_, body) = Choices::new(profile, gathered).into_best();
-    Ok(planner.after_definitions(body))
+    let mut path = planner.after_definitions(body);
+    let deferred = planner.add_fetches(&mut path);
+    Ok((path, deferred))
 }
 
 impl<'a> Planner<'a> {
@@ -168,7 +217,7 @@ impl<'a> Planner<'a> {
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
         let path = self.fit_to_evaluate(path, [predicate]);
-        let cost = self.rows_per_site(&path) * cost::expression(predicate);
+        let cost = self.rows_per_site(&path) * self.expression_cost(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
     }
@@ -191,9 +240,17 @@ impl<'a> Planner<'a> {
                 resident.push(column.id);
             }
         }
-        let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| cost::expression(expr)).sum::<f64>();
+        let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| self.expression_cost(expr)).sum::<f64>();
         let rows = path.rows;
         Path { locus, resident_row_ids: resident, ..path.then(Operator::Project(exprs), rows, cost) }
+    }
+
+    fn expression_cost(&self, expr: &Expr) -> f64 {
+        cost::expression(expr) + self.long_text_cost(expr)
+    }
+
+    fn long_text_cost(&self, expr: &Expr) -> f64 {
+        cost::long_texts(expr, &|id| self.scanned_widths.get(&id).copied().unwrap_or(0.0))
     }
 
     fn rows_per_site(&self, path: &Path) -> f64 {

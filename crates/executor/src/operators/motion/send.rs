@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -53,6 +54,8 @@ struct Outlet {
     buffer_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
     uses_large_buffers: bool,
+    /// Whether to buffer rows narrowed, so that a message holds more of them.
+    narrows: bool,
     /// Whether the input may be left unread once every receiver has hung up.
     may_stop: bool,
     /// The workers that have yet to send their last rows.
@@ -124,6 +127,9 @@ async fn send_leg(
         sender: local.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
+        narrows: matches!(payload, Payload::Rows(_))
+            && !is_loading
+            && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
         payload,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
@@ -182,7 +188,7 @@ impl Outlet {
 
     async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
-        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1);
+        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows);
         let mut held = self.meter.memory.reservation();
         let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
@@ -213,22 +219,23 @@ impl Outlet {
         let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
         let mut next = || self.meter.time(|| messages.next()).transpose();
         let mut message = next()?;
-        while let Some((stop, batch)) = message.take() {
-            if is_final {
-                message = next()?;
+        // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
+        let mut waiting = Vec::new();
+        while let Some((stop, batch)) = message {
+            message = next()?;
+            let has_more = message.as_ref().is_some_and(|(following, _)| *following == stop);
+            let to = (stop != everyone).then_some(stop);
+            let mut send = Box::pin(self.sender.send_narrow(to, batch, is_final && !has_more && to.is_some()));
+            match futures::poll!(&mut send) {
+                Poll::Ready(sent) => sent?,
+                Poll::Pending => waiting.push(send),
             }
-            if stop == everyone {
-                self.sender.broadcast(&batch, false).await?;
-            } else {
-                let is_last = is_final && message.as_ref().is_none_or(|(following, _)| *following != stop);
-                self.sender.send(stop, &batch, is_last).await?;
-            }
-            drop(batch);
-            if !is_final {
-                message = next()?;
+            // A receiver's messages must arrive in order.
+            if has_more || to.is_none() {
+                try_join_all(waiting.drain(..)).await?;
             }
         }
-        Ok(())
+        try_join_all(waiting).await.map(drop)
     }
 
     /// Keeps the order of rows, unless it sends them round robin.

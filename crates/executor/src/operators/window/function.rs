@@ -15,7 +15,7 @@ use plan::{WindowCall, WindowFunction};
 use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
 use super::slider::{FrameAggregate, Inputs};
 use crate::operators::aggregate::fold::Signature;
-use crate::operators::aggregate::{Concatenation, GroupIds, accumulator, guarded};
+use crate::operators::aggregate::{Accumulators, Concatenation, GroupIds, guarded};
 use crate::rowset::key::{Order, as_bytes};
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{Cursor, NOWHERE, Tape};
@@ -188,11 +188,11 @@ impl Call {
         if taken.is_empty() {
             return Ok(None);
         }
-        let mut combined = accumulator(signature.combining())?;
+        let mut combined = Accumulators::new(&[signature.combining()])?;
         for (totals, _) in taken {
-            combined.update(GroupIds { ids: None, rows: totals.len(), groups: 1 }, Some(totals), None);
+            combined.update(0, GroupIds { ids: None, rows: totals.len(), groups: 1 }, Some(totals), None);
         }
-        combined.finish(1).map(Some)
+        Ok(combined.finish(1)?.pop())
     }
 
     /// Makes it ready for the first row of a tape. `total` is its [`Self::omitted_total`].
@@ -267,11 +267,11 @@ impl Evaluation {
 fn add_total(signature: Signature, results: &ArrayRef, total: &ArrayRef) -> Result<ArrayRef> {
     let rows = results.len();
     let ids: Vec<u32> = (0..rows as u32).collect();
-    let mut combined = accumulator(signature.combining())?;
+    let mut combined = Accumulators::new(&[signature.combining()])?;
     for values in [&model::copying::take(total, &UInt32Array::from_value(0, rows))?, results] {
-        combined.update(GroupIds { ids: Some(&ids), rows, groups: rows }, Some(values), None);
+        combined.update(0, GroupIds { ids: Some(&ids), rows, groups: rows }, Some(values), None);
     }
-    combined.finish(rows)
+    Ok(combined.finish(rows)?.remove(0))
 }
 
 fn floats(values: impl Iterator<Item = f64>) -> ArrayRef {
