@@ -39,12 +39,19 @@ pub(crate) struct ColumnSummary {
     pub number: ColumnNumber,
     pub ty: Type,
     pub zone: Zone,
+    /// Whether its blocks have Bloom filters, so that an index on the column would add nothing to this file.
+    pub is_indexed: bool,
 }
 
 impl FileSummary {
     /// The file's columns, in the order in which they were written. May read the disk.
     pub fn columns(&self) -> Result<Vec<(ColumnNumber, Type)>> {
         Ok(self.columns.get()?.iter().map(|column| (column.number, column.ty)).collect())
+    }
+
+    /// Whether the file holds one of these columns without Bloom filters. May read the disk.
+    pub fn lacks_index(&self, indexed: &[ColumnNumber]) -> Result<bool> {
+        Ok(self.columns.get()?.iter().any(|column| !column.is_indexed && indexed.contains(&column.number)))
     }
 
     pub fn is_placed(&self) -> bool {

@@ -10,7 +10,8 @@ use model::version::{self, FormatVersion};
 use model::{Result, SqlError, codec};
 use parking_lot::Mutex;
 
-use crate::encoding::SymbolTable;
+use crate::bloom::BloomStripe;
+use crate::encoding::{PagedDictionary, SymbolTable};
 use crate::file::Extent;
 use crate::zone::Zone;
 use crate::{FileSummary, VisibleFile};
@@ -29,9 +30,27 @@ pub(crate) struct Footer {
 
 pub(crate) struct ColumnIndex {
     pub blocks: Vec<BlockEntry>,
-    /// What the codes in the column's blocks stand for.
+    /// What the codes stand for, in the blocks that no paged dictionary covers.
     pub dictionary: Option<DictionaryValues>,
     pub symbols: Option<SymbolTable>,
+    /// For each block, the total length of its strings. It is empty for other types, and in a file whose blocks are
+    /// all small and in FSST at most.
+    pub string_bytes: Vec<u32>,
+    /// In the order of their blocks.
+    pub paged_dictionaries: Vec<PagedDictionary>,
+    pub bloom_stripes: Vec<BloomStripe>,
+}
+
+impl ColumnIndex {
+    pub fn paged_dictionary(&self, block: u32) -> Option<&PagedDictionary> {
+        self.paged_dictionaries.iter().find(|dictionary| block < dictionary.end_block)
+    }
+
+    /// The extents of everything but the blocks.
+    pub fn pages(&self) -> impl Iterator<Item = &Extent> {
+        let of_dictionaries = self.paged_dictionaries.iter().flat_map(|dictionary| &dictionary.pages);
+        of_dictionaries.chain(self.bloom_stripes.iter().flat_map(|stripe| &stripe.pages))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +104,12 @@ impl Footer {
             extent.offset.checked_add(extent.length).is_some_and(|end| u64::from(end) <= summary.bytes)
         };
         let is_whole = |column: &ColumnIndex| {
-            column.blocks.len() == self.blocks() && column.blocks.iter().all(|block| is_inside(block.extent))
+            column.blocks.len() == self.blocks()
+                && column.blocks.iter().all(|block| is_inside(block.extent))
+                && column.pages().copied().all(is_inside)
+                && (column.string_bytes.is_empty() || column.string_bytes.len() == self.blocks())
+                && column.paged_dictionaries.iter().all(PagedDictionary::is_well_formed)
+                && column.bloom_stripes.iter().all(|stripe| stripe.is_well_formed(self.blocks()))
         };
         self.block_starts.first() == Some(&0)
             && self.block_starts.last() == Some(&summary.rows)
@@ -109,6 +133,10 @@ impl Footer {
                 + column.blocks.capacity() * size_of::<BlockEntry>()
                 + column.dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size())
                 + column.symbols.as_ref().map_or(0, |_| SymbolTable::HELD_BYTES)
+                + size_of_val(&*column.string_bytes)
+                + column.pages().count() * size_of::<Extent>()
+                + size_of_val(&*column.paged_dictionaries)
+                + column.bloom_stripes.iter().map(|stripe| size_of_val(stripe) + 2 * stripe.words.len()).sum::<usize>()
         };
         2 * size_of::<Footer>() + size_of_val(&*self.block_starts) + self.columns.iter().map(column).sum::<usize>()
     }

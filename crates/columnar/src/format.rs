@@ -6,8 +6,9 @@ use model::dictionary::DictionaryValues;
 use model::{ColumnNumber, Type};
 use roaring::RoaringBitmap;
 
+use crate::bloom::BloomStripe;
 use crate::deleted::SettledDeletes;
-use crate::encoding::SymbolTable;
+use crate::encoding::{Encodings, PagedDictionary, SymbolTable};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::zone::Zone;
@@ -23,7 +24,13 @@ model::formats! {
         4 => columns: Pageable<Vec<ColumnSummary>>,
     }
 
-    struct ColumnSummary { 0 => number: ColumnNumber, 1 => ty: Type, 2 => zone: Zone }
+    struct ColumnSummary {
+        0 => number: ColumnNumber,
+        1 => ty: Type,
+        2 => zone: Zone,
+        #[since(V2)] 3 => is_indexed: bool,
+    }
+
     struct Extent { 0 => offset: u32, 1 => length: u32, 2 => checksum: u32 }
 
     struct Footer {
@@ -36,6 +43,28 @@ model::formats! {
         0 => blocks: Vec<BlockEntry>,
         1 => dictionary: Option<DictionaryValues>,
         2 => symbols: Option<SymbolTable>,
+        #[since(V2)] 3 => string_bytes: Vec<u32>,
+        #[since(V2)] 4 => paged_dictionaries: Vec<PagedDictionary>,
+        #[since(V2)] 5 => bloom_stripes: Vec<BloomStripe>,
+    }
+
+    struct PagedDictionary {
+        0 => end_block: u32,
+        1 => entries: u32,
+        2 => string_bytes: u32,
+        3 => page_entries: u32,
+        4 => pages: Vec<Extent>,
+    }
+
+    struct BloomStripe { 0 => first_block: u32, 1 => words: Vec<u16>, 2 => pages: Vec<Extent> }
+
+    struct Encodings {
+        0 => bloom_filters: bool,
+        1 => paged_dictionaries: bool,
+        2 => sized_frames: bool,
+        3 => zstd_text: bool,
+        4 => large_blocks: bool,
+        5 => is_forced: bool,
     }
 
     custom BlockEntry {}

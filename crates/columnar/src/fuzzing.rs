@@ -10,7 +10,7 @@ use memory::Pageable;
 use model::{ColumnNumber, Result, SqlError, Type};
 
 use crate::file::{ColumnSummary, Extent};
-use crate::footer::Footer;
+use crate::footer::{ColumnIndex, Footer};
 use crate::zone::Zone;
 use crate::{Deleted, FileBytes, FileSummary, VisibleFile};
 
@@ -32,20 +32,33 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
             bytes: bytes.len() as u64,
             is_full: false,
             footer: Extent::of(blocks.len(), footer)?,
-            columns: Pageable::new(vec![ColumnSummary { number: ColumnNumber(1), ty, zone: Zone::UNKNOWN }]),
+            columns: Pageable::new(vec![ColumnSummary { number: ColumnNumber(1), ty, zone: Zone::UNKNOWN, is_indexed: false }]),
         };
         let bytes = Arc::new(InMemory { key: NEXT_KEY.fetch_add(1, Relaxed), bytes });
         Ok(VisibleFile { summary: Arc::new(summary), bytes, deleted: Deleted::default() })
     };
     let mut footer = Footer::read(&file_with(footer)?)?;
-    let entries = footer.columns.iter_mut().flat_map(|column| &mut column.blocks);
-    for extent in entries.map(|entry| &mut entry.extent).chain(&mut footer.sketch) {
+    for extent in footer.columns.iter_mut().flat_map(extents_of).chain(&mut footer.sketch) {
         let start = extent.offset as usize;
         if let Some(bytes) = blocks.get(start..start + extent.length as usize) {
             *extent = Extent::of(start, bytes)?;
         }
     }
     file_with(&footer.encode()?)
+}
+
+fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
+    let of_blocks = column.blocks.iter_mut().map(|entry| &mut entry.extent);
+    let of_dictionaries = column.paged_dictionaries.iter_mut().flat_map(|dictionary| &mut dictionary.pages);
+    of_blocks.chain(of_dictionaries).chain(column.bloom_stripes.iter_mut().flat_map(|stripe| &mut stripe.pages))
+}
+
+/// Looks a few values up in the file's Bloom filters.
+pub fn probe_filters(file: &VisibleFile) -> Result<()> {
+    let footer = Footer::load(file)?;
+    let mut is_candidate = vec![true; footer.blocks()];
+    let mut stripes = footer.columns.iter().flat_map(|column| &column.bloom_stripes);
+    stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, &[0, 1, 2, 3], &mut is_candidate))
 }
 
 /// With these deleted, a scan decodes blocks at a few positions instead of whole.

@@ -10,6 +10,8 @@
 //! └──────────────┴──────────────┴─────┴───────────────┴────────────┴────────────────────────────────┘
 //! ```
 //!
+//! Between the row groups lie the pages of large dictionaries and of [`bloom`] filters, which are read only on demand.
+//!
 //! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
 //! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
 //!
@@ -18,6 +20,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
+mod bloom;
 mod deleted;
 mod encoding;
 mod file;
@@ -34,8 +37,9 @@ mod writer;
 mod zone;
 
 pub use deleted::{Deleted, SettledDeletes};
+pub use encoding::Encodings;
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{KeyFilter, KeyFilterBuilder, composite_key};
 pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, live_rows, live_rows_as_written};
 pub use sketch::Sketch;
-pub use writer::FileWriter;
+pub use writer::{FileWriter, WriteOptions};

@@ -39,6 +39,10 @@ impl<'a> Strings<'a> {
         self.offsets.len() - 1
     }
 
+    pub fn all(self) -> &'a [u8] {
+        self.span(0, self.rows())
+    }
+
     pub fn span(self, start: usize, end: usize) -> &'a [u8] {
         &self.bytes[self.offsets[start] as usize..self.offsets[end] as usize]
     }

@@ -3,18 +3,25 @@
 //! Rows wait until they fill a block, and encoded blocks wait until they fill a row group, which is written column
 //! after column so that a scan can fetch several blocks of a column in one read.
 //!
+//! A wide table needs more bytes of both, or its blocks would have a few hundred rows and cost more to find than to
+//! decode. That memory and the room for large dictionaries are borrowed. A writer that is refused makes do without
+//! them for the rest of its file.
+//!
 //! Invariant: both waits are bounded in bytes as well as rows, and what they hold is on the writer's account.
 
 use std::io::Write;
 
 use memory::{Account, Pageable, Reservation};
-use model::batch::{BATCH_BYTES, BATCH_ROWS, flat_bytes};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
+use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
-use crate::encoding::{PlainBlock, TextEncoder};
+use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
+use crate::encoding::{Encodings, PagedDictionary, PlainBlock, TextContext, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::sketch::SketchBuilder;
+use crate::strings::Strings;
 use crate::zone::Zone;
 
 const GROUP_BLOCKS: usize = 16;
@@ -27,12 +34,51 @@ const BLOCK_FIXED_BYTES: usize = 1 << 20;
 /// Shared by the text columns, for their dictionaries and compressors.
 const TEXT_BYTES: usize = 2 << 20;
 const MAX_WAITING_BATCHES: usize = 64;
+/// A block's strings, and a row group, may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
+const BYTES_PER_COLUMN: usize = 32 << 10;
+pub(crate) const LARGE_BLOCK_BYTES: usize = 3 << 20;
+/// Shared by the paged dictionaries that are being filled.
+const DICTIONARY_BYTES: usize = 8 << 20;
+/// Shared by the Bloom filters that wait for their stripes to fill.
+const STRIPE_BYTES: usize = 1 << 20;
+/// A writer borrows what it holds beyond this.
+const UNBORROWED_BYTES: usize = 5 << 20;
+
+/// How a file is to be written.
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    pub encodings: Encodings,
+    /// The columns that have an index, and so always get Bloom filters.
+    pub indexed: Vec<ColumnNumber>,
+}
+
+/// How much a writer lets gather before it encodes or writes.
+#[derive(Clone, Copy, PartialEq)]
+struct Limits {
+    block_string_bytes: usize,
+    group_bytes: usize,
+    dictionary_bytes: usize,
+}
+
+impl Limits {
+    const FRUGAL: Limits = Limits { block_string_bytes: BATCH_BYTES, group_bytes: GROUP_BYTES, dictionary_bytes: 0 };
+
+    fn of(columns: usize, encodings: Encodings) -> Limits {
+        let large = if encodings.large_blocks { (columns * BYTES_PER_COLUMN).min(LARGE_BLOCK_BYTES) } else { 0 };
+        Limits {
+            block_string_bytes: large.max(BATCH_BYTES),
+            group_bytes: large.max(GROUP_BYTES),
+            dictionary_bytes: if encodings.paged_dictionaries { DICTIONARY_BYTES } else { 0 },
+        }
+    }
+}
 
 /// Encodes batches into one file, holding no more than one row group.
 pub struct FileWriter<W> {
-    out: W,
-    written: usize,
+    out: Output<W>,
     columns: Vec<ColumnWriter>,
+    text: TextContext,
+    limits: Limits,
     most_rows: u32,
     block_rows: usize,
     block_starts: Vec<u32>,
@@ -43,12 +89,23 @@ pub struct FileWriter<W> {
     reservation: Reservation,
 }
 
+struct Output<W> {
+    file: W,
+    written: usize,
+}
+
 struct ColumnWriter {
     summary: ColumnSummary,
     text: TextEncoder,
     /// The extents of the unwritten blocks count from the start of `group`.
     blocks: Vec<BlockEntry>,
     group: Vec<u8>,
+    /// `None` unless the footer is to have [`ColumnIndex::string_bytes`].
+    string_bytes: Option<Vec<u32>>,
+    paged_dictionaries: Vec<PagedDictionary>,
+    /// `None` once the column has shown that Bloom filters would not help it.
+    bloom: Option<BloomBuilder>,
+    bloom_stripes: Vec<BloomStripe>,
 }
 
 /// The rows of the next block.
@@ -62,17 +119,40 @@ struct Waiting {
 
 impl<W: Write> FileWriter<W> {
     pub fn new(out: W, columns: &[(ColumnNumber, Type)], memory: &Account) -> Result<Self> {
+        Self::with_options(out, columns, &WriteOptions::default(), memory)
+    }
+
+    pub fn with_options(
+        out: W,
+        columns: &[(ColumnNumber, Type)],
+        options: &WriteOptions,
+        memory: &Account,
+    ) -> Result<Self> {
+        let encodings = options.encodings.allowed();
+        let indexed = if version::allows(FormatVersion::V2) { &options.indexed[..] } else { &[] };
+        let bloom = |number: ColumnNumber, ty: Type| {
+            if indexed.contains(&number) || encodings.bloom_filters && encodings.is_forced {
+                return Some(BloomBuilder::required());
+            }
+            BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)
+        };
+        let needs_sizes = encodings.large_blocks || encodings.zstd_text;
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
-            summary: ColumnSummary { number, ty, zone: Zone::EMPTY },
-            text: TextEncoder::new(TEXT_BYTES / string_columns.max(1)),
+            summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
+            text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout()),
             blocks: Vec::new(),
             group: Vec::new(),
+            string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),
+            paged_dictionaries: Vec::new(),
+            bloom: bloom(number, ty),
+            bloom_stripes: Vec::new(),
         };
         Ok(Self {
-            out,
-            written: 0,
+            out: Output { file: out, written: 0 },
+            text: TextContext { encodings, dictionary_room: 0, zstd: Zstd::default() },
+            limits: Limits::of(columns.len(), encodings),
             columns: columns.iter().map(column).collect(),
             most_rows: u32::MAX,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
@@ -99,14 +179,16 @@ impl<W: Write> FileWriter<W> {
         while start < batch.rows() {
             let mut piece = batch.slice(start, (batch.rows() - start).min(self.block_rows - self.waiting.rows));
             let mut bytes = string_bytes(&piece);
-            while piece.rows() > 1 && self.waiting.string_bytes + bytes > BATCH_BYTES {
+            let room = self.limits.block_string_bytes.saturating_sub(self.waiting.string_bytes).min(BATCH_BYTES);
+            while piece.rows() > 1 && bytes > room {
                 piece = piece.slice(0, piece.rows() / 2);
                 bytes = string_bytes(&piece);
             }
             start += piece.rows();
             self.waiting.push(piece.flatten()?, bytes)?;
             self.account()?;
-            if self.waiting.rows == self.block_rows || self.waiting.string_bytes >= BATCH_BYTES * 7 / 8 {
+            let has_enough_text = self.waiting.string_bytes >= self.limits.block_string_bytes * 7 / 8;
+            if self.waiting.rows == self.block_rows || has_enough_text {
                 self.encode_block()?;
             }
         }
@@ -115,7 +197,7 @@ impl<W: Write> FileWriter<W> {
 
     /// Whether the file is as large as files should be, and the next rows should begin another.
     pub fn is_full(&self) -> bool {
-        self.written >= FILE_BYTES
+        self.out.written >= FILE_BYTES
             || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
             || self.block_starts[self.blocks()] as usize + self.waiting.rows >= self.most_rows as usize
     }
@@ -124,14 +206,20 @@ impl<W: Write> FileWriter<W> {
         self.encode_block()?;
         self.write_group()?;
         let is_full = self.is_full();
-        let sketch = if self.blocks() > 1 { Some(self.append(&self.sketch.encode()?)?) } else { None };
+        self.write_stripes()?;
+        let blocks = self.blocks();
+        for column in &mut self.columns {
+            column.text.close_dictionary(&mut self.text);
+            column.write_finished_dictionary(blocks, &mut self.out)?;
+        }
+        let sketch = if self.blocks() > 1 { Some(self.out.append(&self.sketch.encode()?)?) } else { None };
         let (summaries, columns): (Vec<_>, Vec<_>) = self.columns.drain(..).map(ColumnWriter::finish).unzip();
         let rows = self.block_starts[self.blocks()];
         let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
-        let footer = self.append(&footer.encode()?)?;
+        let footer = self.out.append(&footer.encode()?)?;
         Ok((
-            self.out,
-            FileSummary { rows, bytes: self.written as u64, is_full, footer, columns: Pageable::new(summaries) },
+            self.out.file,
+            FileSummary { rows, bytes: self.out.written as u64, is_full, footer, columns: Pageable::new(summaries) },
         ))
     }
 
@@ -143,21 +231,34 @@ impl<W: Write> FileWriter<W> {
         if self.waiting.rows == 0 {
             return Ok(());
         }
-        let block = Batch::concat(&std::mem::take(&mut self.waiting).batches)?;
-        let end = self.block_starts[self.blocks()].checked_add(block.rows() as u32);
+        let waiting = std::mem::take(&mut self.waiting);
+        let number = self.blocks();
+        let end = self.block_starts[number].checked_add(waiting.rows as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
-        for (position, (column, array)) in self.columns.iter_mut().zip(block.columns()).enumerate() {
-            let plain = PlainBlock::new(array);
-            let start = column.group.len();
-            plain.encode(&mut column.text, &mut column.group);
-            column.blocks.push(BlockEntry { zone: plain.zone, extent: Extent::of(start, &column.group[start..])? });
-            column.summary.zone = column.summary.zone.union(plain.zone);
+        let mut dictionary_bytes: usize = self.columns.iter().map(|column| column.text.dictionary_bytes()).sum();
+        // One column is put together at a time, so that it is encoded while it is in the cache.
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            let parts: Vec<_> = waiting.batches.iter().map(|batch| batch.column(position).clone()).collect();
+            let array = concat(&parts)?;
+            let plain = PlainBlock::new(&array);
+            self.text.dictionary_room = self.limits.dictionary_bytes.saturating_sub(dictionary_bytes);
+            dictionary_bytes -= column.text.dictionary_bytes();
+            column.encode(&plain, &mut self.text)?;
+            dictionary_bytes += column.text.dictionary_bytes();
+            column.write_finished_dictionary(number, &mut self.out)?;
             self.sketch.count(position, &plain);
+            let distinct = || self.sketch.distinct_values(position);
+            column.bloom.take_if(|bloom| bloom.is_due_for_trial() && !bloom.is_worthwhile(distinct));
         }
-        self.sketch.sample(&block);
+        waiting.batches.iter().for_each(|batch| self.sketch.sample(batch));
         let group_bytes: usize = self.columns.iter().map(|column| column.group.len()).sum();
-        if self.blocks() - self.group_start == GROUP_BLOCKS || group_bytes >= GROUP_BYTES {
+        if self.blocks() - self.group_start == GROUP_BLOCKS || group_bytes >= self.limits.group_bytes {
             self.write_group()?;
+        }
+        let blooms = self.columns.iter().filter_map(|column| column.bloom.as_ref());
+        let stripe_bytes: usize = blooms.map(BloomBuilder::held_bytes).sum();
+        if self.blocks().is_multiple_of(STRIPE_BLOCKS) || stripe_bytes >= STRIPE_BYTES {
+            self.write_stripes()?;
         }
         Ok(())
     }
@@ -165,37 +266,101 @@ impl<W: Write> FileWriter<W> {
     fn write_group(&mut self) -> Result<()> {
         for column in &mut self.columns {
             let group = std::mem::take(&mut column.group);
-            let start = Extent::offset_of(self.written, group.len())?;
+            let start = Extent::offset_of(self.out.written, group.len())?;
             column.blocks[self.group_start..].iter_mut().for_each(|block| block.extent.offset += start);
-            self.out.write_all(&group)?;
-            self.written += group.len();
+            self.out.write(&group)?;
         }
         self.group_start = self.blocks();
         Ok(())
     }
 
-    fn append(&mut self, bytes: &[u8]) -> Result<Extent> {
-        let extent = Extent::of(self.written, bytes)?;
-        self.out.write_all(bytes)?;
-        self.written += bytes.len();
-        Ok(extent)
+    fn write_stripes(&mut self) -> Result<()> {
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            column.bloom.take_if(|bloom| !bloom.is_worthwhile(|| self.sketch.distinct_values(position)));
+            if let Some(bloom) = &mut column.bloom {
+                column.bloom_stripes.extend(bloom.store(|page| self.out.append(page))?);
+            }
+        }
+        Ok(())
     }
 
-    fn account(&mut self) -> Result<()> {
+    fn held_bytes(&self) -> usize {
         let column = |column: &ColumnWriter| {
-            column.group.capacity() + column.text.held_bytes() + column.blocks.capacity() * size_of::<BlockEntry>()
+            column.group.capacity()
+                + column.text.held_bytes()
+                + column.blocks.capacity() * size_of::<BlockEntry>()
+                + column.bloom.as_ref().map_or(0, BloomBuilder::held_bytes)
         };
         // Waiting strings are copied once more when their block is put together.
         let waiting = self.waiting.held_bytes + self.waiting.string_bytes;
-        let held = waiting + self.sketch.held_bytes() + self.columns.iter().map(column).sum::<usize>();
+        waiting + self.sketch.held_bytes() + self.text.zstd.held_bytes() + self.columns.iter().map(column).sum::<usize>()
+    }
+
+    fn account(&mut self) -> Result<()> {
+        let held = self.held_bytes();
+        if held > UNBORROWED_BYTES && self.limits != Limits::FRUGAL {
+            if !self.reservation.should_yield() && self.reservation.try_resize(held.max(self.reservation.size())) {
+                return Ok(());
+            }
+            // With no room left, each large dictionary is written out when its column's next block has a new value.
+            self.limits = Limits::FRUGAL;
+            self.encode_block()?;
+            self.write_group()?;
+            return self.reservation.require(self.held_bytes());
+        }
         if held > self.reservation.size() { self.reservation.require(held) } else { Ok(()) }
     }
 }
 
+impl<W: Write> Output<W> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes)?;
+        self.written += bytes.len();
+        Ok(())
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Result<Extent> {
+        let extent = Extent::of(self.written, bytes)?;
+        self.write(bytes).map(|()| extent)
+    }
+}
+
 impl ColumnWriter {
+    fn encode(&mut self, plain: &PlainBlock, context: &mut TextContext) -> Result<()> {
+        let start = self.group.len();
+        plain.encode(&mut self.text, context, &mut self.group);
+        let extent = Extent::of(start, &self.group[start..])?;
+        self.blocks.push(BlockEntry { zone: plain.zone, extent });
+        self.summary.zone = self.summary.zone.union(plain.zone);
+        if let Some(sizes) = &mut self.string_bytes {
+            sizes.push(Strings::of(plain.array).all().len() as u32);
+        }
+        self.bloom.take_if(|bloom| !bloom.admits(plain, self.text.is_coded()));
+        if let Some(bloom) = &mut self.bloom {
+            bloom.add(plain, extent.length as usize);
+        }
+        Ok(())
+    }
+
+    /// Writes the dictionary, if there is one, that the text encoder finished before block `end_block`.
+    fn write_finished_dictionary(&mut self, end_block: usize, out: &mut Output<impl Write>) -> Result<()> {
+        if let Some(pages) = self.text.finished.take() {
+            self.paged_dictionaries.push(pages.store(end_block, |page| out.append(page))?);
+        }
+        Ok(())
+    }
+
     fn finish(self) -> (ColumnSummary, ColumnIndex) {
         let (dictionary, symbols) = self.text.finish();
-        (self.summary, ColumnIndex { blocks: self.blocks, dictionary, symbols })
+        let index = ColumnIndex {
+            blocks: self.blocks,
+            dictionary,
+            symbols,
+            string_bytes: self.string_bytes.unwrap_or_default(),
+            paged_dictionaries: self.paged_dictionaries,
+            bloom_stripes: self.bloom_stripes,
+        };
+        (ColumnSummary { is_indexed: self.bloom.is_some(), ..self.summary }, index)
     }
 }
 
@@ -206,7 +371,8 @@ impl Waiting {
         self.held_bytes += batch.held_bytes();
         self.batches.push(batch);
         // Small batches are mostly overhead, and slices keep their parents alive.
-        if self.batches.len() > MAX_WAITING_BATCHES || self.held_bytes > BLOCK_FIXED_BYTES + 2 * BATCH_BYTES {
+        let most_bytes = BLOCK_FIXED_BYTES + 2 * self.string_bytes.max(BATCH_BYTES);
+        if self.batches.len() > MAX_WAITING_BATCHES || self.held_bytes > most_bytes {
             self.batches = vec![Batch::concat(&self.batches)?];
             self.held_bytes = self.batches[0].flat_bytes();
         }

@@ -29,6 +29,7 @@ model::formats! {
         1 => motion_buffer_bytes: usize,
         2 => file_rows: u32,
         3 => reencode: Option<NonZeroU32>,
+        #[advisory(V2)] 42 => encodings: Option<columnar::Encodings>,
     }
 
     struct JobReport {

@@ -37,6 +37,8 @@ pub struct Tuning {
     pub file_rows: u32,
     /// For tests: the seed by which batches are given random forms between operators.
     pub reencode: Option<NonZeroU32>,
+    /// What new column files may use, if not the default.
+    pub encodings: Option<columnar::Encodings>,
 }
 
 #[derive(Clone, Debug, Default)]

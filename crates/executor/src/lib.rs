@@ -19,6 +19,7 @@ mod stream;
 mod tables;
 mod worker;
 
+pub use columnar::Encodings;
 pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
 pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;

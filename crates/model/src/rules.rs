@@ -152,6 +152,8 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
+    /// Skips the blocks whose Bloom filters lack the few values that a scan looks for.
+    BloomFilterPruning,
     /// Tests all the bounds on an integer, date or timestamp column in one pass.
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.

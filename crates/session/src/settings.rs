@@ -103,22 +103,28 @@ const DEFINITIONS: &[Definition] = &[
     setting("statement_timeout", "0", Kind::Milliseconds),
     reported("TimeZone", "UTC", Kind::TimeZone),
     // Switches for tests and experiments. None changes an answer.
+    setting("ledgerline.bloom_filters", "on", Kind::Bool),
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.disabled_rules", "", Kind::Rules),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
+    setting("ledgerline.force_encodings", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
+    setting("ledgerline.large_blocks", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
+    setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
+    setting("ledgerline.sized_frames", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
     setting("ledgerline.table_partitions", "1", Kind::Integer(1, 10)),
     setting("ledgerline.table_segments", "0", Kind::Integer(0, u16::MAX as i64)),
+    setting("ledgerline.zstd_text", "on", Kind::Bool),
 ];
 
 /// Turning one of these settings off is short for adding its rules to `ledgerline.disabled_rules`.
@@ -310,7 +316,16 @@ impl Settings {
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {
+        let encodings = executor::Encodings {
+            bloom_filters: self.is_on("ledgerline.bloom_filters"),
+            paged_dictionaries: self.is_on("ledgerline.paged_dictionaries"),
+            sized_frames: self.is_on("ledgerline.sized_frames"),
+            zstd_text: self.is_on("ledgerline.zstd_text"),
+            large_blocks: self.is_on("ledgerline.large_blocks"),
+            is_forced: self.is_on("ledgerline.force_encodings"),
+        };
         executor::Tuning {
+            encodings: Some(encodings).filter(|encodings| *encodings != executor::Encodings::default()),
             file_rows: self.text("ledgerline.file_rows").parse().expect("it was checked when set"),
             force_spill: self.is_on("ledgerline.force_spill"),
             motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),

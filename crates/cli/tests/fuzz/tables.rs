@@ -85,7 +85,9 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         format!("INSERT INTO {name} SELECT {values} FROM (SELECT {numbers} FROM {series}) numbers")
     };
     let mut filling = vec![format!("SET ledgerline.reencode = {}", dice.pick(&[0, 1 + dice.below(1_000_000)]))];
-    filling.extend((0..files).map(insert));
+    // Every other file has Bloom filters, paged dictionaries and zstd, however small it is.
+    let force = |file: usize| format!("SET ledgerline.force_encodings = {}", (rows + file).is_multiple_of(2));
+    filling.extend((0..files).flat_map(|file| [force(file), insert(file)]));
     filling.extend(dice.maybe(50, || format!("DELETE FROM {name} WHERE id % 13 = 6 OR id BETWEEN 900 AND 1400")));
     // This leaves a small file beside the large ones, with a dictionary of its own or none.
     filling.extend(dice.maybe(40, || format!("UPDATE {name} SET c = c WHERE id % 41 = 3")));

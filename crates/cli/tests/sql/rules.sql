@@ -294,6 +294,12 @@ SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDIN
 SELECT count(*) FROM long WHERE id < 100;
 -- does not fire: zone_map_pruning
 SELECT count(*) FROM long WHERE g = 1;
+CREATE TABLE parcel (id int, tracking text) DISTRIBUTED BY (id);
+INSERT INTO parcel SELECT n, md5(n::text) FROM generate_series(1, 80000) n;
+-- fires: bloom_filter_pruning
+SELECT id FROM parcel WHERE tracking IN (md5('7'), md5('70000'), 'lost');
+-- does not fire: bloom_filter_pruning
+SELECT count(*) FROM parcel WHERE tracking = md5('7') OR tracking LIKE '%abc';
 -- fires: range_filter_fusion
 SELECT count(*) FROM fact WHERE k BETWEEN 100 AND 200;
 -- does not fire: range_filter_fusion

@@ -7,7 +7,10 @@
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
 //! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
 
+mod dictionary;
+mod frames;
 mod integers;
+mod symbols;
 mod text;
 
 use std::borrow::Cow;
@@ -16,15 +19,63 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
-use model::dictionary::DictionaryValues;
+use model::version::{self, FormatVersion};
 use model::{Layout, Numeric, Result, SqlError};
 
 use model::bits;
 pub(crate) use model::bits::SLACK;
-pub(crate) use text::{SymbolTable, TextEncoder};
+pub(crate) use dictionary::{Dictionary, PagedDictionary};
+pub(crate) use frames::Zstd;
+pub(crate) use symbols::SymbolTable;
+pub(crate) use text::{TextContext, TextEncoder};
 
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
+
+/// Which of the forms that release 0.1 lacked a writer may use. Readers always know them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Encodings {
+    /// Bloom filters on columns that have no index, where they look useful.
+    pub bloom_filters: bool,
+    /// Dictionaries that are too large for the footer.
+    pub paged_dictionaries: bool,
+    /// Frames of FSST that are sized in bytes, so that one row is cheap to fetch.
+    pub sized_frames: bool,
+    pub zstd_text: bool,
+    /// Blocks of a wide table that hold more text than one batch.
+    pub large_blocks: bool,
+    /// For tests: uses the others on small data too, where they do not pay.
+    pub is_forced: bool,
+}
+
+impl Encodings {
+    pub const NONE: Encodings = Encodings {
+        bloom_filters: false,
+        paged_dictionaries: false,
+        sized_frames: false,
+        zstd_text: false,
+        large_blocks: false,
+        is_forced: false,
+    };
+
+    /// Leaves out what the cluster version does not allow.
+    pub(crate) fn allowed(self) -> Encodings {
+        if version::allows(FormatVersion::V2) { self } else { Encodings::NONE }
+    }
+}
+
+impl Default for Encodings {
+    fn default() -> Self {
+        Encodings {
+            bloom_filters: true,
+            paged_dictionaries: true,
+            sized_frames: true,
+            zstd_text: true,
+            large_blocks: true,
+            is_forced: false,
+        }
+    }
+}
 
 /// One column of one block, taken apart once for both its encoding and its statistics.
 pub(crate) struct PlainBlock<'a> {
@@ -49,7 +100,7 @@ impl<'a> PlainBlock<'a> {
         Self { array, zone, planes }
     }
 
-    pub fn encode(&self, text: &mut TextEncoder, out: &mut Vec<u8>) {
+    pub fn encode(&self, text: &mut TextEncoder, context: &mut TextContext, out: &mut Vec<u8>) {
         let zone = self.zone;
         let exact = keys_are_values(Layout::of(self.array));
         if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
@@ -60,7 +111,7 @@ impl<'a> PlainBlock<'a> {
             out.extend(words.flat_map(u64::to_le_bytes).take(nulls.len().div_ceil(8)));
         }
         match self.planes.as_slice() {
-            [] => text.encode(self.array, out),
+            [] => text.encode(self.array, context, out),
             [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), out),
             planes => planes.iter().for_each(|plane| integers::encode(plane, out)),
         }
@@ -120,16 +171,19 @@ pub(crate) struct EncodedBlock<'a> {
     pub zone: Zone,
     /// Empty if the block has no bytes. Otherwise they are followed by at least [`SLACK`] more.
     pub bytes: &'a [u8],
-    /// Both are its column's, from the footer.
-    pub dictionary: Option<&'a DictionaryValues>,
+    /// What its codes stand for, if it has codes.
+    pub dictionary: Option<Dictionary<'a>>,
     pub symbols: Option<&'a SymbolTable>,
 }
 
 impl EncodedBlock<'_> {
     /// All the rows, or those at ascending `positions`.
     pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
-        self.decode_if_well_formed(positions)
-            .ok_or_else(|| SqlError::corrupted("an ill-formed block in a table's file"))
+        let array = self.decode_if_well_formed(positions).ok_or_else(ill_formed)?;
+        match array.as_primitive_opt::<UInt32Type>() {
+            Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(codes),
+            None => Ok(array),
+        }
     }
 
     fn decode_if_well_formed(&self, positions: Option<&[u32]>) -> Option<ArrayRef> {
@@ -186,6 +240,10 @@ impl EncodedBlock<'_> {
             _ => primitive::<Int64Type>(vec![value; rows], None),
         }
     }
+}
+
+fn ill_formed() -> SqlError {
+    SqlError::corrupted("an ill-formed block in a table's file")
 }
 
 fn primitive<T: ArrowPrimitiveType>(values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {

@@ -263,6 +263,11 @@ impl KeyFilter {
         }
     }
 
+    /// What stands for each key in a file's Bloom filters, if the keys are few.
+    pub(crate) fn listed_members(&self) -> Option<&[i64]> {
+        self.listed.as_deref().filter(|_| !self.hashed)
+    }
+
     /// Whether a test is one look-up in a bitmap, or less.
     pub(crate) fn is_cheap(&self) -> bool {
         !self.hashed && !matches!(self.members, Members::Bloom(_))

@@ -1,24 +1,30 @@
 //! One worker's part of a scan: takes morsels, and turns each block into the rows that pass.
 //!
-//! Invariant: it holds a read buffer and a decoded block for each column, and less than a batch of finished rows,
-//! all on the query's account.
+//! A block of a wide table may hold more text than a batch should. It is then filtered and output in *slices*.
+//!
+//! Invariant: it holds a read buffer and a decoded block or slice for each column, and less than a batch of finished
+//! rows, all on the query's account.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{Array, ArrayRef, Int64Array, StringArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result, Rule, Value};
 
+use super::dictionaries::{Demand, LoadedDictionary};
 use super::filter::FilterState;
 use super::output::Output;
 use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::{Morsel, Origin, Scan};
+use crate::encoding::Dictionary;
+use crate::writer::LARGE_BLOCK_BYTES;
 use crate::zone::Verdict;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
@@ -36,6 +42,8 @@ pub struct ScanCursor {
     morsel: Option<Morsel>,
     /// How many of the morsel's blocks are done.
     done: usize,
+    /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
+    slices: Vec<ScalarBuffer<u32>>,
     columns: Vec<ColumnState>,
     /// In the order in which they are tried.
     filters: Vec<FilterState>,
@@ -50,6 +58,7 @@ struct ColumnState {
     whole: Option<ArrayRef>,
     /// The column's value repeated, where a file does not hold it.
     constant: Option<ArrayRef>,
+    dictionary: Option<Arc<LoadedDictionary>>,
 }
 
 /// The block that a cursor is at.
@@ -66,6 +75,7 @@ impl ScanCursor {
             range,
             morsel: None,
             done: 0,
+            slices: Vec::new(),
             columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
             filters: scan.filters.iter().enumerate().map(|(i, filter)| FilterState::new(i, filter)).collect(),
             output: Output::default(),
@@ -81,7 +91,7 @@ impl ScanCursor {
             if self.output.is_ready() {
                 break;
             }
-            if self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
+            if !self.slices.is_empty() || self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
                 let piece = self.scan_block()?;
                 if let Some(batch) = self.output.push(piece)? {
                     return Ok(Some(batch));
@@ -106,6 +116,9 @@ impl ScanCursor {
         };
         let Some(morsel) = &self.morsel else {
             self.columns.clear();
+            if self.range.is_none() {
+                self.scan.dictionaries.release();
+            }
             self.reservation.require(0)?;
             return Ok(false);
         };
@@ -130,63 +143,66 @@ impl ScanCursor {
         let blocks = || morsel.blocks.iter().map(|&block| block as usize);
         let rows = blocks().map(|block| morsel.footer.block_rows(block) as usize).max().unwrap_or(0);
         let column = |(stored, (ty, _)): (&Option<usize>, &(model::Type, _))| {
-            let entries = stored.map(|position| &morsel.footer.columns[position].blocks);
+            let index = stored.map(|position| &morsel.footer.columns[position]);
+            let entries = index.map(|index| &index.blocks);
             let lengths =
                 || entries.into_iter().flat_map(|all| blocks().map(|block| all[block].extent.length as usize));
             let largest = lengths().max().unwrap_or(0);
             let buffer = lengths().sum::<usize>().min(self.read_bytes()).max(largest);
-            // Compressed text comes to about a third of its size. One huge value may well come to the least, an eighth.
-            let text =
-                if largest > BATCH_BYTES { (8 * largest).min(largest + LONGEST_TEXT_BYTES) } else { 3 * largest };
+            // Where the footer does not give the size of text, it is about three times what FSST made of it. One huge
+            // value may well be the most, eight times.
+            let text = match largest {
+                _ if index.is_some_and(|index| !index.string_bytes.is_empty()) => 0,
+                ..=BATCH_BYTES => 3 * largest,
+                _ => (8 * largest).min(largest + LONGEST_TEXT_BYTES),
+            };
             buffer + ty.layout().width().map_or(4 * rows + text, |width| width * rows)
         };
-        morsel.stored.iter().zip(&self.scan.columns).map(column).sum()
+        let strings = blocks().map(|block| morsel.string_bytes(0..self.columns.len(), block)).max().unwrap_or(0);
+        // Slices bound the text that is decoded at once, but only a huge value makes a block larger than this.
+        let strings = if strings > LARGE_BLOCK_BYTES { strings } else { strings.min(BATCH_BYTES) };
+        strings + morsel.stored.iter().zip(&self.scan.columns).map(column).sum::<usize>()
     }
 
-    /// The rows of the next block that pass, if any do.
+    /// The next slice of the rows that pass, or else those of the next block, if any do.
     fn scan_block(&mut self) -> Result<Option<Batch>> {
         let scan = &*self.scan;
         let morsel = self.morsel.as_ref().expect("a morsel has begun");
-        let block = morsel.blocks[self.done];
-        self.done += 1;
+        self.done += usize::from(self.slices.is_empty());
+        let block = morsel.blocks[self.done - 1];
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
         let place = Place { scan, morsel, block, ahead };
-        if self.range.is_none() {
-            scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+        let mut piece = None;
+        if self.slices.is_empty() {
+            if self.range.is_none() {
+                scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+            }
+            let mut selection = place.select(self.range.as_ref(), &mut self.filters, &mut self.columns)?;
+            selection.narrow();
+            if selection.count() > place.slice_rows(&scan.output) {
+                self.slices = place.slices(&scan.output, selection.list()).rev().collect();
+            } else if selection.count() > 0 {
+                piece = Some(place.decode(&mut self.columns, &scan.output, selection.positions())?);
+            }
         }
+        if let Some(slice) = self.slices.pop() {
+            piece = Some(place.decode(&mut self.columns, &scan.output, Some(&slice))?);
+        }
+        if self.slices.is_empty() {
+            for column in &mut self.columns {
+                column.whole = None;
+                column.reader.pass_over(block);
+            }
+        }
+        Ok(piece)
+    }
+}
 
-        let mut selection = Selection::live(place.first_row(), place.rows(), morsel.deleted.as_deref());
-        if let Some(range) = self.range.as_ref().filter(|range| !range.has_all_of(place.zone(range.column))) {
-            selection.keep(range.select(place.decode(&mut self.columns, &[range.column], &selection)?.column(0)));
-        }
-        for state in &mut self.filters {
-            let filter = &scan.filters[state.filter];
-            if selection.count() == 0 {
-                break;
-            }
-            let passes_all = || filter.zone_test.judge(&|column| place.zone(column)) == Verdict::EveryRow;
-            if state.rests() || passes_all() && scan.rules.try_fire(Rule::ZoneMapPruning) {
-                continue;
-            }
-            if !filter.prefers_whole_block(selection.share()) {
-                selection.narrow();
-            }
-            let before = selection.count();
-            let input = place.decode(&mut self.columns, &filter.columns, &selection)?;
-            debug_assert!(
-                filter.movable || input.rows() == before,
-                "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
-            );
-            selection.keep(state.select(filter, &input, &scan.rules)?);
-            state.record(filter, before, selection.count());
-        }
-        selection.narrow();
-        let piece = (selection.count() > 0).then(|| place.decode(&mut self.columns, &scan.output, &selection));
-        for column in &mut self.columns {
-            column.whole = None;
-            column.reader.pass_over(block);
-        }
-        piece.transpose()
+impl Morsel {
+    /// The total length of the strings that some of the scan's columns have in a block, as far as the footer says.
+    fn string_bytes(&self, columns: impl Iterator<Item = usize>, block: usize) -> usize {
+        let of_column = |column: usize| self.footer.columns[self.stored[column]?].string_bytes.get(block).copied();
+        columns.filter_map(of_column).map(|bytes| bytes as usize).sum()
     }
 }
 
@@ -204,9 +220,84 @@ impl Place<'_> {
         self.scan.zone(&self.morsel.stored, column, self.rows(), file_zone)
     }
 
-    /// Some of the scan's columns, at the selection's positions if it has them and otherwise whole.
-    fn decode(&self, states: &mut [ColumnState], columns: &[usize], selection: &Selection) -> Result<Batch> {
-        let positions = selection.positions();
+    /// The live rows that are in the range and pass the filters.
+    fn select(
+        &self,
+        range: Option<&KeyRange>,
+        filters: &mut [FilterState],
+        columns: &mut [ColumnState],
+    ) -> Result<Selection> {
+        let scan = self.scan;
+        let mut selection = Selection::live(self.first_row(), self.rows(), self.morsel.deleted.as_deref());
+        if let Some(range) = range.filter(|range| !range.has_all_of(self.zone(range.column))) {
+            self.keep(&mut selection, columns, &[range.column], |keys| Ok(range.select(keys.column(0))))?;
+        }
+        for state in filters {
+            let filter = &scan.filters[state.filter];
+            if selection.count() == 0 {
+                break;
+            }
+            let passes_all = || filter.zone_test.judge(&|column| self.zone(column)) == Verdict::EveryRow;
+            if state.rests() || passes_all() && scan.rules.try_fire(Rule::ZoneMapPruning) {
+                continue;
+            }
+            if !filter.prefers_whole_block(selection.share()) {
+                selection.narrow();
+            }
+            let before = selection.count();
+            debug_assert!(
+                filter.movable || selection.positions().map_or(self.rows() as usize, |rows| rows.len()) == before,
+                "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
+            );
+            self.keep(&mut selection, columns, &filter.columns, |input| state.select(filter, input, &scan.rules))?;
+            state.record(filter, before, selection.count());
+        }
+        Ok(selection)
+    }
+
+    /// Keeps the selected rows that pass a test of some columns.
+    fn keep(
+        &self,
+        selection: &mut Selection,
+        states: &mut [ColumnState],
+        columns: &[usize],
+        mut test: impl FnMut(&Batch) -> Result<BooleanBuffer>,
+    ) -> Result<()> {
+        let passed = if self.slice_rows(columns) >= self.rows() as usize {
+            test(&self.decode(states, columns, selection.positions())?)?
+        } else {
+            let mut passed = BooleanBufferBuilder::new(selection.count());
+            for slice in self.slices(columns, selection.list()) {
+                passed.append_buffer(&test(&self.decode(states, columns, Some(&slice))?)?);
+            }
+            passed.finish()
+        };
+        selection.keep(passed);
+        Ok(())
+    }
+
+    /// How many rows of some columns fill a batch, if their strings are all about as long.
+    fn slice_rows(&self, columns: &[usize]) -> usize {
+        let bytes = self.morsel.string_bytes(columns.iter().copied(), self.block as usize);
+        (self.rows() as usize).div_ceil(bytes.div_ceil(BATCH_BYTES).max(1))
+    }
+
+    fn slices(
+        &self,
+        columns: &[usize],
+        positions: ScalarBuffer<u32>,
+    ) -> impl DoubleEndedIterator<Item = ScalarBuffer<u32>> + use<> {
+        let rows = self.slice_rows(columns);
+        (0..positions.len()).step_by(rows).map(move |start| positions.slice(start, rows.min(positions.len() - start)))
+    }
+
+    /// Some of the scan's columns, at some positions or else whole.
+    fn decode(
+        &self,
+        states: &mut [ColumnState],
+        columns: &[usize],
+        positions: Option<&ScalarBuffer<u32>>,
+    ) -> Result<Batch> {
         let array = |&column: &usize| {
             let state = &mut states[column];
             Ok(match (&state.whole, positions) {
@@ -227,8 +318,17 @@ impl Place<'_> {
         let Morsel { file, footer, stored, .. } = self.morsel;
         Ok(match self.scan.origin(stored, column) {
             Origin::File(position) => {
-                let column = (position, self.scan.columns[column].0.layout());
-                state.reader.read(&self.scan.files[*file], footer, column, self.block, self.ahead)?.decode(positions)?
+                let stored = (position, self.scan.columns[column].0.layout());
+                let mut block = state.reader.read(&self.scan.files[*file], footer, stored, self.block, self.ahead)?;
+                if let Some(Dictionary::Paged(dictionary, bytes)) = block.dictionary.filter(|_| block.zone.has_values()) {
+                    let rows = positions.map_or(block.rows, <[u32]>::len);
+                    let demand = Demand { column, file: *file, bytes, dictionary, rows };
+                    self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;
+                    if let Some(loaded) = &state.dictionary {
+                        block.dictionary = Some(Dictionary::Loaded(&loaded.values));
+                    }
+                }
+                block.decode(positions)?
             }
             Origin::Constant(value) => {
                 let rows = positions.map_or(self.rows() as usize, <[u32]>::len);

@@ -3,15 +3,18 @@
 //! Invariant: a filter that can fail, or is volatile, sees only live rows that passed every filter before it in the
 //! plan. The others are tried first, in whatever order has been rejecting rows most cheaply.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type};
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, flat_bytes};
 use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type};
+use parking_lot::Mutex;
 
+use super::lookup::Lookup;
 use super::prune::{KeyRanges, ZoneTest};
 use crate::mask::{and_not_null, mask_of};
 use crate::zone::Verdict;
@@ -30,6 +33,8 @@ pub(super) struct Filter {
     /// Whether it may be run early, and on rows that were already rejected.
     pub movable: bool,
     test: RowTest,
+    /// Its answers for the dictionary that a cursor met last, for the other cursors.
+    verdicts: Mutex<Option<Arc<DictionaryVerdicts>>>,
 }
 
 enum RowTest {
@@ -67,6 +72,7 @@ impl Filter {
                         columns: vec![ranges.column],
                         movable: true,
                         test: RowTest::Ranges(ranges),
+ verdicts: Mutex::default(),
                     });
                 }
                 zone_test => {
@@ -76,6 +82,7 @@ impl Filter {
                         columns: inputs.iter().map(|id| position(columns, *id)).collect::<Result<_>>()?,
                         movable: !condition.can_fail() && !condition.is_volatile(),
                         test: RowTest::Expression(Evaluator::new(&condition, &inputs, context)?),
+ verdicts: Mutex::default(),
                     });
                 }
             }
@@ -89,10 +96,16 @@ impl Filter {
                 [column] => ZoneTest::Keys { column, filter: filter.clone() },
                 _ => ZoneTest::Constant(Verdict::Unknown),
             };
-            filters.push(Filter { zone_test, columns: parts, movable: true, test: RowTest::Keys(filter) });
+            filters.push(Filter { zone_test, columns: parts, movable: true, test: RowTest::Keys(filter), verdicts: Mutex::default() });
         }
         filters.sort_by_key(|filter| !filter.movable);
         Ok(filters)
+    }
+
+    /// What a run-time filter of a few keys looks up.
+    pub fn key_lookup(&self) -> Option<Lookup> {
+        let ZoneTest::Keys { column, filter } = &self.zone_test else { return None };
+        Lookup::of_members(*column, filter.listed_members()?)
     }
 
     fn ranges(&self) -> Option<&KeyRanges> {
@@ -113,6 +126,24 @@ impl Filter {
     /// Whether testing a whole block beats picking out the rows that are left first, when this share of them is.
     pub fn prefers_whole_block(&self, share_left: f32) -> bool {
         self.movable && (1.0 - share_left) * self.cost() < 1.5 * share_left
+    }
+
+    fn verdicts_on(&self, values: &ArrayRef) -> Result<Arc<DictionaryVerdicts>> {
+        if let Some(known) = self.verdicts.lock().clone().filter(|known| known.are_of(values)) {
+            return Ok(known);
+        }
+        // A paged dictionary has many batches' worth of strings.
+        let entry_bytes = flat_bytes(values).div_ceil(values.len());
+        let step = (BATCH_BYTES / entry_bytes).clamp(1, BATCH_ROWS);
+        let mut by_code = Vec::with_capacity(values.len());
+        for start in (0..values.len()).step_by(step) {
+            let some = values.slice(start, step.min(values.len() - start));
+            by_code.extend(&self.select(&Batch::new(vec![some.clone()], some.len()))?);
+        }
+        let for_null = self.select(&Batch::new(vec![new_null_array(&DataType::Utf8, 1)], 1))?.value(0);
+        let verdicts = Arc::new(DictionaryVerdicts { values: Arc::downgrade(values), by_code, for_null });
+        *self.verdicts.lock() = Some(verdicts.clone());
+        Ok(verdicts)
     }
 
     fn select(&self, input: &Batch) -> Result<BooleanBuffer> {
@@ -166,14 +197,21 @@ pub(super) struct FilterState {
     tested: f32,
     passed: f32,
     resting_blocks: u32,
-    verdicts: Option<DictionaryVerdicts>,
+    verdicts: Option<Arc<DictionaryVerdicts>>,
 }
 
 /// A filter's answer for each entry of a dictionary, and for NULL.
 struct DictionaryVerdicts {
-    values: ArrayRef,
+    /// Weak, so that the address cannot be reused but the values can be freed.
+    values: Weak<dyn Array>,
     by_code: Vec<bool>,
     for_null: bool,
+}
+
+impl DictionaryVerdicts {
+    fn are_of(&self, values: &ArrayRef) -> bool {
+        std::ptr::addr_eq(self.values.as_ptr(), Arc::as_ptr(values))
+    }
 }
 
 impl FilterState {
@@ -219,15 +257,11 @@ impl FilterState {
 
     fn select_by_code(&mut self, filter: &Filter, dictionary: &TextDictionary) -> Result<BooleanBuffer> {
         let values = dictionary.values();
-        let verdicts = match self.verdicts.take().filter(|known| Arc::ptr_eq(&known.values, values)) {
+        let verdicts = match self.verdicts.take().filter(|known| known.are_of(values)) {
             Some(known) => known,
-            None => DictionaryVerdicts {
-                values: values.clone(),
-                by_code: filter.select(&Batch::new(vec![values.clone()], values.len()))?.iter().collect(),
-                for_null: filter.select(&Batch::new(vec![new_null_array(&DataType::Utf8, 1)], 1))?.value(0),
-            },
+            None => filter.verdicts_on(values)?,
         };
-        let DictionaryVerdicts { by_code, for_null, .. } = self.verdicts.insert(verdicts);
+        let DictionaryVerdicts { by_code, for_null, .. } = &**self.verdicts.insert(verdicts);
         self.cost = 0.6;
         let codes = dictionary.keys().values();
         let mask = if by_code.len() <= 32 {

@@ -1,11 +1,13 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
-//! Zones rule out whole files and then blocks ([`prune`]). The blocks that are left are handed to the workers'
-//! cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
+//! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
+//! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
 //! the other columns only at the rows that pass. Or else each cursor reads one of the [`ranges`] of a column.
 
 mod cursor;
+mod dictionaries;
 mod filter;
+mod lookup;
 mod output;
 mod prune;
 mod ranges;
@@ -25,7 +27,9 @@ use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
 
 pub use cursor::ScanCursor;
+use dictionaries::Dictionaries;
 use filter::Filter;
+use lookup::Lookup;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
 
@@ -57,6 +61,8 @@ pub struct Scan {
     /// Positions in `columns`.
     output: Vec<usize>,
     filters: Vec<Filter>,
+    lookup: Option<Lookup>,
+    dictionaries: Dictionaries,
     rules: Rules,
     memory: Account,
     queue: Mutex<Queue>,
@@ -98,6 +104,8 @@ struct QueuedFile {
     position: usize,
     /// The blocks that zones did not rule out and no cursor has taken, once the footer has been looked at.
     blocks: Option<VecDeque<u32>>,
+    /// Whether Bloom filters have had their say on `blocks`.
+    is_probed: bool,
     rows: u64,
 }
 
@@ -120,11 +128,17 @@ impl Scan {
             ScanColumn::SegmentId => (column.ty, ColumnOrigin::Constant(Value::Int(request.segment.0.into()))),
             ScanColumn::RowId => (column.ty, ColumnOrigin::RowId),
         };
+        let ids: Vec<ColumnId> = columns.iter().map(|column| column.id).collect();
+        let filters = Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?;
+        let lookups = request.plan.filters.iter().filter_map(|condition| Lookup::of(condition, &ids));
+        let lookup = Lookup::all(lookups.chain(filters.iter().filter_map(Filter::key_lookup)).collect());
         let scan = Scan {
             files: request.files,
             columns: request.plan.columns.iter().map(source).collect(),
             output: request.output.iter().map(|id| filter::position(&columns, *id)).collect::<Result<_>>()?,
-            filters: Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?,
+            filters,
+            lookup: lookup.filter(|_| request.context.rules.is_enabled(Rule::BloomFilterPruning)),
+            dictionaries: Dictionaries::new(columns.len()),
             rules: request.context.rules.clone(),
             memory: request.memory.clone(),
             queue: Mutex::default(),
@@ -140,8 +154,10 @@ impl Scan {
         memory: &Account,
     ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        let (filters, rules, queue, rows_unread, last_deletes) = Default::default();
-        Scan { files, columns, output, filters, rules, memory: memory.clone(), queue, rows_unread, last_deletes }
+        let dictionaries = Dictionaries::new(columns.len());
+        let memory = memory.clone();
+        let (filters, lookup, rules, queue, rows_unread, last_deletes) = Default::default();
+        Scan { files, columns, output, filters, lookup, dictionaries, rules, memory, queue, rows_unread, last_deletes }
             .start()
     }
 
@@ -158,7 +174,7 @@ impl Scan {
     }
 
     fn prune(&self, position: usize, file: &VisibleFile) -> Result<Option<QueuedFile>> {
-        let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into() };
+        let mut queued = QueuedFile { position, blocks: None, is_probed: false, rows: file.summary.rows.into() };
         if self.filters.is_empty() {
             return Ok(Some(queued));
         }
@@ -200,9 +216,14 @@ impl Scan {
         let file = &self.files[queued.position];
         let footer = Footer::load(file)?;
         let stored = self.stored_positions(file)?;
-        queue.rows -= queued.rows;
         let before_pruning = queued.rows;
         self.choose_blocks(queued, &footer, &stored);
+        if !std::mem::replace(&mut queued.is_probed, true) && self.lookup.is_some() {
+            let blocks = self.probe(file, &footer, &stored, queued.blocks.iter().flatten().copied().collect())?;
+            queued.rows = rows_of(&footer, &blocks);
+            queued.blocks = Some(blocks.into());
+        }
+        queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
         let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
@@ -254,6 +275,26 @@ impl Scan {
             self.judge(stored, footer.block_rows(block), zone) != Verdict::NoRow
         };
         (0..footer.blocks()).filter(possible).map(|block| block as u32).collect()
+    }
+
+    /// Keeps those of some blocks that Bloom filters do not rule out. It may read the disk.
+    fn probe(
+        &self,
+        file: &VisibleFile,
+        footer: &Footer,
+        stored: &[Option<usize>],
+        mut blocks: Vec<u32>,
+    ) -> Result<Vec<u32>> {
+        let Some(lookup) = &self.lookup else { return Ok(blocks) };
+        let mut is_candidate = vec![false; footer.blocks()];
+        blocks.iter().for_each(|&block| is_candidate[block as usize] = true);
+        lookup.rule_out(file, footer, stored, &mut is_candidate)?;
+        let before = blocks.len();
+        blocks.retain(|&block| is_candidate[block as usize]);
+        if blocks.len() < before {
+            self.rules.record(Rule::BloomFilterPruning);
+        }
+        Ok(blocks)
     }
 
     fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {

@@ -155,7 +155,7 @@ fn is_exact(layout: Layout, literal: &Value) -> bool {
 }
 
 /// A column, perhaps under a cast that keeps every value as it is held.
-fn bare_column(expr: &Expr) -> Option<Column> {
+pub(super) fn bare_column(expr: &Expr) -> Option<Column> {
     let Expr::Cast { input, to, .. } = expr else { return expr.as_column() };
     let keeps_values = match (input.ty(), *to) {
         (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8) | (Type::Float4, Type::Float8) => true,

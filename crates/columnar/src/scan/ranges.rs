@@ -95,7 +95,8 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
         let file = &scan.files[queued.position];
         let footer = Footer::load(file)?;
         let stored = scan.stored_positions(file)?;
-        blocks.extend(scan.possible_blocks(&footer, &stored).into_iter().map(|block| {
+        let possible = scan.probe(file, &footer, &stored, scan.possible_blocks(&footer, &stored))?;
+        blocks.extend(possible.into_iter().map(|block| {
             let rows = footer.block_rows(block as usize);
             let zone = |position: usize| footer.columns[position].blocks[block as usize].zone;
             Block {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use model::{Layout, Result};
 
 use crate::VisibleFile;
-use crate::encoding::{EncodedBlock, SLACK};
+use crate::encoding::{Dictionary, EncodedBlock, SLACK};
 use crate::footer::{BlockEntry, Footer};
 
 /// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
@@ -50,7 +50,7 @@ impl BlockReader {
 
     pub fn read_alone<'a>(
         &'a mut self,
-        file: &VisibleFile,
+        file: &'a VisibleFile,
         footer: &'a Footer,
         column: (usize, Layout),
         block: u32,
@@ -61,7 +61,7 @@ impl BlockReader {
 
     pub fn read<'a>(
         &'a mut self,
-        file: &VisibleFile,
+        file: &'a VisibleFile,
         footer: &'a Footer,
         (column, layout): (usize, Layout),
         block: u32,
@@ -95,7 +95,10 @@ impl BlockReader {
             rows: footer.block_rows(block as usize) as usize,
             zone: entry.zone,
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
-            dictionary: index.dictionary.as_ref(),
+            dictionary: match index.paged_dictionary(block) {
+                Some(dictionary) => Some(Dictionary::Paged(dictionary, &*file.bytes)),
+                None => index.dictionary.as_ref().map(Dictionary::Loaded),
+            },
             symbols: index.symbols.as_ref(),
         })
     }

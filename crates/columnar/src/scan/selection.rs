@@ -49,6 +49,14 @@ impl Selection {
         }
     }
 
+    /// Turns the selection into positions even if it has every row, and returns them.
+    pub fn list(&mut self) -> ScalarBuffer<u32> {
+        self.narrow();
+        let positions = self.positions().cloned().unwrap_or_else(|| (0..self.block_rows as u32).collect());
+        self.rows = Rows::Positions(positions.clone());
+        positions
+    }
+
     /// The rows to decode, if not the whole block.
     pub fn positions(&self) -> Option<&ScalarBuffer<u32>> {
         if let Rows::Positions(positions) = &self.rows { Some(positions) } else { None }

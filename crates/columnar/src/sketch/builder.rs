@@ -71,6 +71,11 @@ impl SketchBuilder {
         }
     }
 
+    /// About how many distinct values a column has had so far.
+    pub fn distinct_values(&self, column: usize) -> f64 {
+        self.columns[column].sketch.distinct.estimate()
+    }
+
     pub fn sample(&mut self, block: &Batch) {
         let end = self.rows + block.rows() as u64;
         while self.next_sampled_row < end {

@@ -88,7 +88,7 @@ impl DistinctCounter {
 }
 
 /// SplitMix64's output function.
-pub(super) fn scramble(value: i64) -> u64 {
+pub(crate) fn scramble(value: i64) -> u64 {
     let mut hash = (value as u64).wrapping_add(0x9e37_79b9_7f4a_7c15);
     hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -14,6 +14,7 @@ use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{Batch, ColumnNumber, Result, Value};
 
 pub(crate) use builder::SketchBuilder;
+pub(crate) use distinct::scramble;
 use distinct::DistinctCounter;
 
 use crate::VisibleFile;

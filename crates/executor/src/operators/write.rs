@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use arrow::array::{AsArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
-use columnar::FileWriter;
+use columnar::{FileWriter, WriteOptions};
 use expr::{Column, Evaluator};
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
@@ -37,13 +37,15 @@ pub struct Target {
     pub tables: Arc<dyn Tables>,
     pub segment: SegmentId,
     pub file_rows: u32,
+    pub options: WriteOptions,
     pub wrote: Arc<AtomicBool>,
 }
 
 impl Target {
     pub fn new(local: &SiteContext) -> Result<Self> {
         let (segment, tables) = local.segment()?;
-        Ok(Target { tables, segment, file_rows: local.tuning.file_rows, wrote: local.wrote.clone() })
+        let options = WriteOptions { encodings: local.tuning.encodings.unwrap_or_default(), indexed: Vec::new() };
+        Ok(Target { tables, segment, file_rows: local.tuning.file_rows, options, wrote: local.wrote.clone() })
     }
 }
 
@@ -213,7 +215,8 @@ impl Appender {
             Some(file) => file,
             None => {
                 let new = self.target.tables.create_file(self.storage)?;
-                self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?.full_at(self.target.file_rows))
+                let writer = FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?;
+                self.file.insert(writer.full_at(self.target.file_rows))
             }
         };
         file.write(batch)?;

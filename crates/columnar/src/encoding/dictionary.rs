@@ -1,0 +1,307 @@
+//! Dictionaries of a text column's distinct strings.
+//!
+//! A small one is kept in the file's footer. A large one is *paged*: it is stored among the row groups in compressed
+//! pages, so that it takes memory only while it is scanned, and fetching a few rows reads only their pages. When a
+//! paged dictionary is full, the column begins another.
+
+use std::hash::BuildHasher;
+
+use arrow::array::{Array, ArrayRef, StringArray, UInt32Array};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::Utf8Type;
+use hashbrown::HashTable;
+use model::Result;
+use model::dictionary::{DictionaryValues, TextDictionary};
+use model::strings::{from_parts, offsets_of};
+
+use super::frames::{self, Codec};
+use super::{SLACK, TextContext, ill_formed};
+use crate::file::{Extent, FileBytes};
+use crate::strings::Strings;
+
+const MOST_FOOTER_ENTRIES: usize = 4096;
+const MOST_FOOTER_BYTES: usize = 64 << 10;
+const MOST_PAGED_ENTRIES: usize = u16::MAX as usize;
+const MOST_PAGED_BYTES: usize = 2 << 20;
+/// What a page holds on average, before it is compressed.
+const PAGE_BYTES: usize = 32 << 10;
+const FORCED_PAGE_ENTRIES: usize = 5;
+/// Fewer repeats than this in a block say nothing about the number of distinct values.
+const LEAST_REPEATS: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct DictionaryLimits {
+    entries: usize,
+    bytes: usize,
+}
+
+impl DictionaryLimits {
+    pub fn in_footer(room: usize) -> Self {
+        Self { entries: MOST_FOOTER_ENTRIES, bytes: room.min(MOST_FOOTER_BYTES) }
+    }
+
+    pub fn paged(room: usize) -> Self {
+        Self { entries: MOST_PAGED_ENTRIES, bytes: room.min(MOST_PAGED_BYTES) }
+    }
+
+    #[must_use]
+    pub fn at_least(self, other: Self) -> Self {
+        Self { entries: self.entries.max(other.entries), bytes: self.bytes.max(other.bytes) }
+    }
+}
+
+/// Why a dictionary did not take a block.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Refusal {
+    Full,
+    TooFewRepeats,
+}
+
+pub(super) struct DictionaryBuilder {
+    bytes: Vec<u8>,
+    offsets: Vec<i32>,
+    codes: HashTable<u16>,
+    hasher: foldhash::fast::FixedState,
+    /// How many values have been given codes, repeats included.
+    values: usize,
+}
+
+impl Default for DictionaryBuilder {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), offsets: vec![0], codes: HashTable::new(), hasher: Default::default(), values: 0 }
+    }
+}
+
+impl DictionaryBuilder {
+    fn strings(&self) -> Strings<'_> {
+        Strings { offsets: &self.offsets, bytes: &self.bytes }
+    }
+
+    fn entries(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries() == 0
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.capacity() + 4 * self.offsets.capacity() + self.codes.allocation_size()
+    }
+
+    pub fn fits(&self, limits: DictionaryLimits) -> bool {
+        self.entries() <= limits.entries && self.bytes.len() <= limits.bytes
+    }
+
+    /// Whether its entries were used often enough that another like it is worth beginning.
+    pub fn has_paid(&self) -> bool {
+        !self.is_empty() && 2 * self.values >= 3 * self.entries()
+    }
+
+    /// Returns a code for each row. After a refusal the earlier entries can be stored, but no block may be added.
+    pub fn add(&mut self, array: &dyn Array, limits: DictionaryLimits) -> Result<Vec<i64>, Refusal> {
+        let old_entries = self.entries();
+        let codes = self.codes_of(array, limits).and_then(|codes| {
+            if self.is_worthwhile(array, old_entries, limits) { Ok(codes) } else { Err(Refusal::TooFewRepeats) }
+        });
+        if codes.is_ok() {
+            self.values += array.len() - array.null_count();
+        } else {
+            self.codes = HashTable::new();
+            self.offsets.truncate(old_entries + 1);
+            self.bytes.truncate(self.offsets[old_entries] as usize);
+        }
+        codes
+    }
+
+    fn codes_of(&mut self, array: &dyn Array, limits: DictionaryLimits) -> Result<Vec<i64>, Refusal> {
+        let strings = Strings::of(array);
+        let nulls = array.nulls();
+        let mut codes = vec![0; array.len()];
+        for row in (0..array.len()).filter(|&row| nulls.is_none_or(|nulls| nulls.is_valid(row))) {
+            let string = strings.get(row);
+            let hash = self.hasher.hash_one(string);
+            codes[row] = match self.codes.find(hash, |&code| self.strings().get(code.into()) == string) {
+                Some(&code) => code.into(),
+                None if self.entries() < limits.entries && self.bytes.len() + string.len() <= limits.bytes => {
+                    self.insert(hash, string).into()
+                }
+                None => return Err(Refusal::Full),
+            };
+        }
+        Ok(codes)
+    }
+
+    /// Judges the block that was just added. Either a third of its values were repeats, or its few repeats imply, as
+    /// birthdays do, that all of the column's distinct values will fit.
+    fn is_worthwhile(&self, array: &dyn Array, old_entries: usize, limits: DictionaryLimits) -> bool {
+        let values = array.len() - array.null_count();
+        let new_entries = self.entries() - old_entries;
+        if new_entries <= (values * 2 / 3).max(array.len() / 128) {
+            return true;
+        }
+        let repeats = values - new_entries;
+        if repeats < LEAST_REPEATS {
+            // A sparse column shows few values in a block, and those cost little to keep.
+            return limits.entries > MOST_FOOTER_ENTRIES && values * 8 < array.len() && self.entries() < 1024;
+        }
+        let distinct = values * (old_entries + new_entries / 2) / repeats;
+        distinct <= limits.entries && distinct * self.bytes.len() / self.entries() <= limits.bytes
+    }
+
+    fn insert(&mut self, hash: u64, string: &[u8]) -> u16 {
+        let code = self.entries() as u16;
+        if self.bytes.capacity() - self.bytes.len() < string.len() {
+            // Doubling would waste too much of the room that the columns share.
+            self.bytes.reserve_exact(string.len() + self.bytes.len() / 4);
+        }
+        self.bytes.extend_from_slice(string);
+        self.offsets.push(self.bytes.len() as i32);
+        let strings = Strings { offsets: &self.offsets, bytes: &self.bytes };
+        self.codes.insert_unique(hash, code, |&code| self.hasher.hash_one(strings.get(code.into())));
+        code
+    }
+
+    pub fn into_values(self) -> DictionaryValues {
+        let values = (0..self.entries()).map(|code| String::from_utf8_lossy(self.strings().get(code)));
+        DictionaryValues::new(&StringArray::from_iter_values(values))
+    }
+
+    pub fn into_pages(self, context: &mut TextContext) -> DictionaryPages {
+        let entries = self.entries();
+        let page_entries = match context.encodings.is_forced {
+            true => FORCED_PAGE_ENTRIES.max(entries / 64),
+            false => entries.div_ceil((self.bytes.len() + 4 * entries).div_ceil(PAGE_BYTES)),
+        };
+        let page = |first: usize| {
+            let offsets = &self.offsets[first..=entries.min(first + page_entries)];
+            let codec = if context.encodings.zstd_text { Codec::Zstd(&mut context.zstd) } else { Codec::Plain };
+            let mut page = Vec::new();
+            frames::encode(Strings { offsets, bytes: &self.bytes }, codec, true, &mut page);
+            page
+        };
+        let pages = (0..entries).step_by(page_entries).map(page).collect();
+        DictionaryPages { entries, string_bytes: self.bytes.len(), page_entries, pages }
+    }
+}
+
+/// A paged dictionary that is encoded, but not yet in a file.
+pub(crate) struct DictionaryPages {
+    entries: usize,
+    string_bytes: usize,
+    page_entries: usize,
+    pages: Vec<Vec<u8>>,
+}
+
+impl DictionaryPages {
+    /// `append` writes a page to the file.
+    pub fn store(self, end_block: usize, mut append: impl FnMut(&[u8]) -> Result<Extent>) -> Result<PagedDictionary> {
+        Ok(PagedDictionary {
+            end_block: end_block as u32,
+            entries: self.entries as u32,
+            string_bytes: self.string_bytes as u32,
+            page_entries: self.page_entries as u32,
+            pages: self.pages.iter().map(|page| append(page)).collect::<Result<_>>()?,
+        })
+    }
+}
+
+/// What the footer says of a paged dictionary.
+pub(crate) struct PagedDictionary {
+    /// It serves the blocks before this one, back to the end of the column's previous dictionary.
+    pub end_block: u32,
+    pub entries: u32,
+    pub string_bytes: u32,
+    /// How many entries each page has, but for the last.
+    pub page_entries: u32,
+    pub pages: Vec<Extent>,
+}
+
+impl PagedDictionary {
+    pub fn is_well_formed(&self) -> bool {
+        (1..=MOST_PAGED_ENTRIES).contains(&(self.entries as usize))
+            && self.string_bytes as usize <= MOST_PAGED_BYTES
+            && self.page_entries > 0
+            && self.pages.len() == self.entries.div_ceil(self.page_entries) as usize
+    }
+
+    pub fn loaded_bytes(&self) -> usize {
+        self.string_bytes as usize + 4 * self.entries as usize
+    }
+
+    pub fn load(&self, file: &dyn FileBytes) -> Result<DictionaryValues> {
+        let mut values = Values::with_capacity(self.entries as usize, self.string_bytes as usize);
+        (0..self.pages.len()).try_for_each(|page| self.read_page(file, page, None, &mut values))?;
+        values.finish()
+    }
+
+    /// Reads only the pages that these codes need, and returns a dictionary of just their strings.
+    fn fetch(&self, file: &dyn FileBytes, codes: &UInt32Array) -> Result<ArrayRef> {
+        let mut wanted: Vec<u32> = codes.iter().flatten().collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        if wanted.last().is_some_and(|&last| last >= self.entries) {
+            return Err(ill_formed());
+        }
+        let mut values = Values::with_capacity(wanted.len(), 0);
+        for in_page in wanted.chunk_by(|a, b| a / self.page_entries == b / self.page_entries) {
+            let positions: Vec<u32> = in_page.iter().map(|code| code % self.page_entries).collect();
+            self.read_page(file, (in_page[0] / self.page_entries) as usize, Some(&positions), &mut values)?;
+        }
+        let keys = codes.values().iter().map(|code| wanted.binary_search(code).unwrap_or(0) as u32).collect();
+        Ok(TextDictionary::new(UInt32Array::new(keys, codes.nulls().cloned()), &values.finish()?)?.into_array())
+    }
+
+    fn read_page(&self, file: &dyn FileBytes, page: usize, positions: Option<&[u32]>, out: &mut Values) -> Result<()> {
+        let mut stored = self.pages[page].read(file)?;
+        stored.extend([0; SLACK]);
+        let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries) as usize;
+        let (offsets, bytes) = frames::decode(&stored, entries, None, positions).ok_or_else(ill_formed)?;
+        if out.bytes.len() + bytes.len() > self.string_bytes as usize {
+            return Err(ill_formed());
+        }
+        out.push(&offsets, &bytes);
+        Ok(())
+    }
+}
+
+/// The strings of several pages, end to end.
+struct Values {
+    lengths: Vec<i32>,
+    bytes: Vec<u8>,
+}
+
+impl Values {
+    fn with_capacity(entries: usize, bytes: usize) -> Self {
+        Self { lengths: Vec::with_capacity(entries), bytes: Vec::with_capacity(bytes) }
+    }
+
+    fn push(&mut self, offsets: &OffsetBuffer<i32>, bytes: &[u8]) {
+        self.lengths.extend(offsets.windows(2).map(|pair| pair[1] - pair[0]));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn finish(self) -> Result<DictionaryValues> {
+        let offsets = offsets_of(&self.lengths).ok_or_else(ill_formed)?;
+        let strings = from_parts::<Utf8Type>(offsets, self.bytes.into(), None).ok_or_else(ill_formed)?;
+        Ok(DictionaryValues::new(&strings))
+    }
+}
+
+/// The dictionary of a block that is being decoded.
+#[derive(Clone, Copy)]
+pub(crate) enum Dictionary<'a> {
+    Loaded(&'a DictionaryValues),
+    Paged(&'a PagedDictionary, &'a dyn FileBytes),
+}
+
+impl Dictionary<'_> {
+    pub(super) fn look_up(self, codes: &UInt32Array) -> Result<ArrayRef> {
+        match self {
+            Dictionary::Loaded(values) => {
+                TextDictionary::new(codes.clone(), values).map(TextDictionary::into_array).map_err(|_| ill_formed())
+            }
+            Dictionary::Paged(dictionary, file) => dictionary.fetch(file, codes),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Strings that are spelled out: their lengths, and then their bytes in *frames* of so many rows. Each frame is
+//! compressed by itself, so reading a few rows decodes only their frames.
+//!
+//! ```text
+//!  PLAIN, FSST                │ kind │ lengths │ size, frame of 256 rows │ size, frame │ ...
+//!  SIZED_FSST, SIZED_ZSTD     │ kind │ lengths │ rows in a frame │ sizes │ frame │ frame │ ...
+//! ```
+//!
+//! FSST has no state, so frames that lie end to end are decoded in one call, and can be tiny at no cost to a scan.
+
+use std::ops::Range;
+
+use arrow::buffer::OffsetBuffer;
+use model::bits::{put_varint, take_bytes, take_varint};
+use model::copying::look_up;
+use model::strings::offsets_of;
+use zstd::zstd_safe::{self, CCtx, DCtx};
+
+use super::integers::{self, FRAME_ROWS, take_below};
+use super::symbols::{DECOMPRESSION_SLACK, SymbolTable};
+use crate::strings::Strings;
+
+pub(super) const PLAIN: u8 = 1;
+const FSST: u8 = 2;
+const SIZED_FSST: u8 = 3;
+const SIZED_ZSTD: u8 = 4;
+
+/// What a frame holds on average, before it is compressed.
+const FSST_FRAME_BYTES: usize = 1 << 10;
+const ZSTD_FRAME_BYTES: usize = 64 << 10;
+const ZSTD_LEVEL: i32 = 1;
+/// zstd's ratio has no bound, so this bounds what an ill-formed block can make a reader allocate.
+pub(super) const MOST_ZSTD_BYTES: usize = 4 << 20;
+/// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
+const RUN_BYTES: usize = 16 << 10;
+
+pub(super) enum Codec<'a> {
+    Plain,
+    Fsst(&'a fsst::Compressor),
+    Zstd(&'a mut Zstd),
+}
+
+/// zstd's working memory, which is allocated when it is first needed.
+#[derive(Default)]
+pub(crate) struct Zstd {
+    context: Option<CCtx<'static>>,
+    output: Vec<u8>,
+}
+
+impl Zstd {
+    pub fn held_bytes(&self) -> usize {
+        self.context.as_ref().map_or(0, CCtx::sizeof) + self.output.capacity()
+    }
+
+    pub(super) fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
+        self.output.clear();
+        self.output.reserve(zstd_safe::compress_bound(plain.len()));
+        let context = self.context.get_or_insert_with(CCtx::create);
+        context.compress(&mut self.output, plain, ZSTD_LEVEL).expect("the output has room for any input");
+        out.extend_from_slice(&self.output);
+    }
+}
+
+/// There must be a string. Without `is_sized`, FSST keeps to the frames of release 0.1.
+pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &mut Vec<u8>) {
+    let rows = strings.rows();
+    let (kind, frame_bytes) = match codec {
+        Codec::Plain => (PLAIN, None),
+        Codec::Fsst(_) if is_sized => (SIZED_FSST, Some(FSST_FRAME_BYTES)),
+        Codec::Fsst(_) => (FSST, None),
+        Codec::Zstd(_) => (SIZED_ZSTD, Some(ZSTD_FRAME_BYTES)),
+    };
+    out.push(kind);
+    let lengths: Vec<i64> = strings.offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
+    integers::encode(&lengths, out);
+
+    let frame_rows = frame_bytes.map_or(FRAME_ROWS, |bytes| rows.div_ceil(strings.all().len().div_ceil(bytes).max(1)));
+    let mut frames = Vec::new();
+    let mut sizes = Vec::new();
+    for start in (0..rows).step_by(frame_rows) {
+        let before = frames.len();
+        codec.compress(strings.span(start, rows.min(start + frame_rows)), &mut frames);
+        sizes.push((frames.len() - before) as i64);
+        if frame_bytes.is_none() {
+            put_varint(frames.len() as u64, out);
+            out.append(&mut frames);
+        }
+    }
+    if frame_bytes.is_some() {
+        put_varint(frame_rows as u64, out);
+        integers::encode(&sizes, out);
+        out.append(&mut frames);
+    }
+}
+
+impl Codec<'_> {
+    fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
+        match self {
+            _ if plain.is_empty() => {}
+            Codec::Plain => out.extend_from_slice(plain),
+            Codec::Zstd(zstd) => zstd.compress(plain, out),
+            Codec::Fsst(compressor) => {
+                out.reserve(2 * plain.len() + 2);
+                // SAFETY: a byte takes at most two, for which there is room, and the count is of initialised bytes.
+                unsafe {
+                    let written = compressor.compress_into(plain, out.spare_capacity_mut());
+                    out.set_len(out.len() + written);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the offsets and bytes of all the strings, or of those at ascending `positions`. `None` if `input` is
+/// ill-formed.
+pub(super) fn decode(
+    mut input: &[u8],
+    rows: usize,
+    symbols: Option<&SymbolTable>,
+    positions: Option<&[u32]>,
+) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
+    let kind = take_bytes(&mut input, 1)?[0];
+    let lengths = integers::decode::<i32>(&mut input, rows, None)?;
+    let offsets = offsets_of(&lengths)?;
+    let mut frames = Frames::parse(kind, input, &offsets, symbols)?;
+    let Some(mut positions) = positions else {
+        let mut bytes = Vec::with_capacity(offsets[rows] as usize + DECOMPRESSION_SLACK);
+        let mut frame = 0;
+        while frame < frames.stored.len() {
+            let end = (frame + 1..).find(|&next| !frames.continues_at(next))?;
+            frames.append(frame..end, &mut bytes)?;
+            frame = end;
+        }
+        return Some((offsets, bytes));
+    };
+    let wanted_offsets = offsets_of(&look_up(&lengths, positions, |length| length))?;
+    let mut bytes = Vec::with_capacity(wanted_offsets[positions.len()] as usize + DECOMPRESSION_SLACK);
+    let mut scratch = Vec::new();
+    while !positions.is_empty() {
+        let run = frames.run_for(positions);
+        let run_rows = frames.rows_of(run.clone());
+        let wanted = take_below(&mut positions, run_rows.end);
+        if wanted.len() == run_rows.len() && wanted.is_sorted_by(|a, b| a < b) {
+            frames.append(run, &mut bytes)?;
+            continue;
+        }
+        let plain = frames.plain(run, &mut scratch)?;
+        let place = |row: u32| (offsets[row as usize] - offsets[run_rows.start]) as usize;
+        wanted.iter().for_each(|&row| bytes.extend_from_slice(&plain[place(row)..place(row + 1)]));
+    }
+    Some((wanted_offsets, bytes))
+}
+
+/// The frames of one block.
+struct Frames<'a> {
+    decoder: Decoder<'a>,
+    /// Of the block's strings, once they are decoded.
+    offsets: &'a [i32],
+    frame_rows: usize,
+    bytes: &'a [u8],
+    /// Where each frame is in `bytes`.
+    stored: Vec<Range<usize>>,
+}
+
+enum Decoder<'a> {
+    Plain,
+    Fsst(&'a SymbolTable),
+    Zstd(DCtx<'static>),
+}
+
+impl<'a> Frames<'a> {
+    fn parse(kind: u8, mut input: &'a [u8], offsets: &'a [i32], symbols: Option<&'a SymbolTable>) -> Option<Self> {
+        let rows = offsets.len() - 1;
+        // A byte of FSST stands for a symbol of at most eight.
+        let (decoder, most_bytes) = match kind {
+            PLAIN => (Decoder::Plain, input.len()),
+            FSST | SIZED_FSST => (Decoder::Fsst(symbols?), 8 * input.len()),
+            SIZED_ZSTD => (Decoder::Zstd(DCtx::try_create()?), MOST_ZSTD_BYTES),
+            _ => return None,
+        };
+        if offsets[rows] as usize > most_bytes {
+            return None;
+        }
+        let input = &mut input;
+        if matches!(kind, PLAIN | FSST) {
+            let bytes = *input;
+            let mut take_frame = || {
+                let size = take_varint(input)? as usize;
+                let start = bytes.len() - input.len();
+                take_bytes(input, size).map(|_| start..start + size)
+            };
+            let stored = (0..rows.div_ceil(FRAME_ROWS)).map(|_| take_frame()).collect::<Option<_>>()?;
+            return Some(Frames { decoder, offsets, frame_rows: FRAME_ROWS, bytes, stored });
+        }
+        let frame_rows = Some(take_varint(input)? as usize).filter(|frame_rows| (1..=rows).contains(frame_rows))?;
+        let starts = offsets_of(&integers::decode::<i32>(input, rows.div_ceil(frame_rows), None)?)?;
+        let bytes = take_bytes(input, starts[starts.len() - 1] as usize)?;
+        let stored = starts.windows(2).map(|pair| pair[0] as usize..pair[1] as usize).collect();
+        Some(Frames { decoder, offsets, frame_rows, bytes, stored })
+    }
+
+    /// Whether this frame exists, and can be decoded in one call with the one before it.
+    fn continues_at(&self, frame: usize) -> bool {
+        matches!(self.decoder, Decoder::Fsst(_))
+            && self.stored.get(frame).is_some_and(|stored| stored.start == self.stored[frame - 1].end)
+    }
+
+    /// The frame of the first of some positions, and those after it that are wanted too and continue it.
+    fn run_for(&self, mut positions: &[u32]) -> Range<usize> {
+        let first = positions[0] as usize / self.frame_rows;
+        let mut end = first + 1;
+        while self.continues_at(end) && self.plain_bytes(first..end) < RUN_BYTES {
+            take_below(&mut positions, end * self.frame_rows);
+            if positions.first().is_none_or(|&row| row as usize >= (end + 1) * self.frame_rows) {
+                break;
+            }
+            end += 1;
+        }
+        first..end
+    }
+
+    fn rows_of(&self, frames: Range<usize>) -> Range<usize> {
+        frames.start * self.frame_rows..(frames.end * self.frame_rows).min(self.offsets.len() - 1)
+    }
+
+    fn plain_bytes(&self, frames: Range<usize>) -> usize {
+        let rows = self.rows_of(frames);
+        (self.offsets[rows.end] - self.offsets[rows.start]) as usize
+    }
+
+    fn stored_bytes(&self, frames: Range<usize>) -> &'a [u8] {
+        &self.bytes[self.stored[frames.start].start..self.stored[frames.end - 1].end]
+    }
+
+    /// The strings of a run of frames, which are put in `scratch` unless they are stored plain.
+    fn plain<'b>(&mut self, frames: Range<usize>, scratch: &'b mut Vec<u8>) -> Option<&'b [u8]>
+    where
+        'a: 'b,
+    {
+        if matches!(self.decoder, Decoder::Plain) {
+            return Some(self.stored_bytes(frames.clone())).filter(|stored| stored.len() == self.plain_bytes(frames));
+        }
+        scratch.clear();
+        self.append(frames, scratch)?;
+        Some(scratch)
+    }
+
+    fn append(&mut self, frames: Range<usize>, out: &mut Vec<u8>) -> Option<()> {
+        let length = self.plain_bytes(frames.clone());
+        let stored = self.stored_bytes(frames);
+        match &mut self.decoder {
+            Decoder::Fsst(symbols) if length > 0 => symbols.decompress(stored, length, out),
+            Decoder::Zstd(context) if length > 0 => {
+                out.reserve(length);
+                let start = out.len() as u64;
+                let mut end = std::io::Cursor::new(out);
+                end.set_position(start);
+                (context.decompress(&mut end, stored).ok()? == length).then_some(())
+            }
+            _ => (stored.len() == length).then(|| out.extend_from_slice(stored)),
+        }
+    }
+}
