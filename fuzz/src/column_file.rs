@@ -1,8 +1,8 @@
-//! A column file: its footer, its statistics and its blocks, read whole and at a few rows.
+//! A column file: its footer, its statistics, its Bloom filters and its blocks, read whole and at a few rows.
 //!
 //! The first byte chooses the type of its one column. [`columnar::fuzzing`] lays out the rest.
 
-use columnar::{FileWriter, Sketch, VisibleFile};
+use columnar::{Encodings, FileWriter, Sketch, VisibleFile, WriteOptions};
 use model::{ColumnNumber, Result, Type};
 
 use crate::rows::{self, SAMPLES};
@@ -12,8 +12,9 @@ pub fn run(input: &[u8]) -> bool {
     let ((ty, _), input) = select(SAMPLES, input);
     let Ok(file) = columnar::fuzzing::file_from(input, *ty) else { return false };
     let with_few_rows = VisibleFile { deleted: columnar::fuzzing::most_rows_deleted(&file), ..file.clone() };
+    let probed = columnar::fuzzing::probe_filters(&file);
     let outcomes =
-        [scan(&file), scan(&with_few_rows), Sketch::of_files(&[file]).map(|sketch| drop(sketch.statistics()))];
+        [probed, scan(&file), scan(&with_few_rows), Sketch::of_files(&[file]).map(|sketch| drop(sketch.statistics()))];
     outcomes.iter().all(Result::is_ok)
 }
 
@@ -30,8 +31,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for (selector, sample) in SAMPLES.iter().enumerate() {
         // Only a file of several blocks stores its statistics.
         let sizes: &[usize] = if sample.0 == Type::Int8 { &[600, 4200] } else { &[20, 600] };
-        for &size in sizes {
-            let mut writer = FileWriter::new(Vec::new(), &[(ColumnNumber(1), sample.0)], &rows::account()).unwrap();
+        let forced = Encodings { is_forced: true, ..Encodings::default() };
+        let usual = sizes.iter().map(|&size| (size, Encodings::default()));
+        // Forced strings take zstd or not by their total length, so several sizes are needed to reach both.
+        let others = [(600, Encodings::NONE), (20, forced), (21, forced), (600, forced), (601, forced)];
+        let is_string = sample.0.layout().width().is_none();
+        for (size, encodings) in usual.chain(others.into_iter().filter(|_| is_string || sample.0 == Type::Int8)) {
+            let options = WriteOptions { encodings, indexed: Vec::new() };
+            let columns = [(ColumnNumber(1), sample.0)];
+            let mut writer = FileWriter::with_options(Vec::new(), &columns, &options, &rows::account()).unwrap();
             writer.write(&rows::batch(sample, size)).unwrap();
             let (bytes, summary) = writer.finish().unwrap();
             seeds.push(with_selector(selector, &columnar::fuzzing::input_from(&bytes, &summary)));

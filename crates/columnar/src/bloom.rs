@@ -114,7 +114,8 @@ impl BloomStripe {
             let mut rest = bytes.as_chunks::<8>().0;
             for (may_hold, &words) in may_hold.iter_mut().zip(&self.words).filter(|(_, words)| **words > 0) {
                 let words = usize::from(words);
-                let part = rest.split_off(..words / pages).ok_or_else(|| SqlError::internal("a filter is cut short"))?;
+                let part =
+                    rest.split_off(..words / pages).ok_or_else(|| SqlError::internal("a filter is cut short"))?;
                 let word = |hash: &Hash| u64::from_le_bytes(part[hash.place(words) - page * part.len()]);
                 *may_hold |= in_page.iter().any(|hash| word(hash) & hash.bits() == hash.bits());
             }
@@ -146,8 +147,10 @@ impl BloomBuilder {
 
     /// `None` if values of this type are seldom looked up.
     pub fn on_trial(ty: Type) -> Option<Self> {
-        let may_be_key =
-            matches!(ty, Type::Int4 | Type::Int8 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Uuid | Type::Bytea);
+        let may_be_key = matches!(
+            ty,
+            Type::Int4 | Type::Int8 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Uuid | Type::Bytea
+        );
         may_be_key.then(|| Self { is_required: false, ..Self::required() })
     }
 
@@ -157,7 +160,8 @@ impl BloomBuilder {
 
     /// Whether a block leaves it possible that the column is a key. `is_coded` says that it suits a dictionary.
     pub fn admits(&self, block: &PlainBlock, is_coded: bool) -> bool {
-        let is_long = block.planes.is_empty() && Strings::of(block.array).all().len() > LONGEST_KEY_BYTES * block.array.len();
+        let is_long =
+            block.planes.is_empty() && Strings::of(block.array).all().len() > LONGEST_KEY_BYTES * block.array.len();
         self.is_required || !block.zone.has_values() || !(is_coded || is_long)
     }
 

@@ -32,7 +32,12 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
             bytes: bytes.len() as u64,
             is_full: false,
             footer: Extent::of(blocks.len(), footer)?,
-            columns: Pageable::new(vec![ColumnSummary { number: ColumnNumber(1), ty, zone: Zone::UNKNOWN, is_indexed: false }]),
+            columns: Pageable::new(vec![ColumnSummary {
+                number: ColumnNumber(1),
+                ty,
+                zone: Zone::UNKNOWN,
+                is_indexed: false,
+            }]),
         };
         let bytes = Arc::new(InMemory { key: NEXT_KEY.fetch_add(1, Relaxed), bytes });
         Ok(VisibleFile { summary: Arc::new(summary), bytes, deleted: Deleted::default() })

@@ -293,7 +293,10 @@ impl<W: Write> FileWriter<W> {
         };
         // Waiting strings are copied once more when their block is put together.
         let waiting = self.waiting.held_bytes + self.waiting.string_bytes;
-        waiting + self.sketch.held_bytes() + self.text.zstd.held_bytes() + self.columns.iter().map(column).sum::<usize>()
+        waiting
+            + self.sketch.held_bytes()
+            + self.text.zstd.held_bytes()
+            + self.columns.iter().map(column).sum::<usize>()
     }
 
     fn account(&mut self) -> Result<()> {

@@ -62,17 +62,20 @@ impl Leader {
         }
     }
 
-    /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped.
-    pub(crate) async fn reclaim_dropped_columns(self: &Arc<Self>) {
+    /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped, or
+    /// lack the filters of an index.
+    pub(crate) async fn rewrite_outdated_files(self: &Arc<Self>) {
         let dropped = |table: &Table| usize::from(table.next_column.0) - 1 - table.columns.len();
-        let mut reclaimed = HashMap::new();
+        // An index that is dropped and made again has a new id, and files may have been written in between.
+        let shape = |table: &Table| (dropped(table), table.indexes.iter().map(|index| index.id).collect::<Vec<_>>());
+        let mut rewritten = HashMap::new();
         loop {
             tokio::time::sleep(INTERVAL).await;
             let catalog = self.applied().state.catalog().clone();
-            reclaimed.retain(|table, _| catalog.get(*table).is_some());
-            for table in catalog.tables().filter(|table| dropped(table) > 0) {
-                if reclaimed.get(&table.id) != Some(&dropped(table)) && self.compact_each_partition(table).await {
-                    reclaimed.insert(table.id, dropped(table));
+            rewritten.retain(|table, _| catalog.get(*table).is_some());
+            for table in catalog.tables().filter(|table| dropped(table) > 0 || !table.indexes.is_empty()) {
+                if rewritten.get(&table.id) != Some(&shape(table)) && self.compact_each_partition(table).await {
+                    rewritten.insert(table.id, shape(table));
                 }
             }
         }

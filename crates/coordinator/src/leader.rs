@@ -129,7 +129,7 @@ impl Leader {
             never = self.hand_over_if_degraded(handovers) => match never {},
             never = self.drain_coordinators() => match never {},
             () = self.compact_untidy_tables() => {}
-            () = self.reclaim_dropped_columns() => {}
+            () = self.rewrite_outdated_files() => {}
         }
     }
 

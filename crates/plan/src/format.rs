@@ -130,6 +130,7 @@ model::formats! {
         1 => partitioning: Partitioning,
         2 => segments: u16,
         3 => is_replicated: bool,
+        #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
     }
 
     struct Scan {

@@ -141,6 +141,8 @@ pub struct TableRef {
     /// The table is stored on this many segments, counting from segment 0. The others hold none of its rows.
     pub segments: u16,
     pub is_replicated: bool,
+    /// The columns on which new files must have Bloom filters.
+    pub indexed: Vec<ColumnNumber>,
 }
 
 impl TableRef {
@@ -151,6 +153,7 @@ impl TableRef {
             partitioning: Partitioning::single(storage),
             segments: u16::MAX,
             is_replicated: false,
+            indexed: Vec::new(),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use columnar::{FileWriter, ScanCursor};
+use columnar::{FileWriter, ScanCursor, WriteOptions};
 use executor::{NewFile, Tables};
 use memory::{Account, Broker};
 use model::{ColumnNumber, Result, SegmentStamp, SqlError, StorageId, Type};
@@ -25,7 +25,10 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
     let turn = TURN.acquire().await;
     let tables = SegmentTables::at(&server, stamp).await?;
     let numbers: Vec<_> = table.columns.iter().map(|column| column.number).collect();
-    let Some(files) = tables.statement.begin_compaction(storage, &numbers, thorough)? else { return Ok(false) };
+    let options = WriteOptions { indexed: table.indexed_columns(), ..WriteOptions::default() };
+    let Some(files) = tables.statement.begin_compaction(storage, &numbers, &options.indexed, thorough)? else {
+        return Ok(false);
+    };
     let cancelled = CancellationToken::new();
     let _cancel_if_dropped = cancelled.clone().drop_guard();
     blocking(move || {
@@ -33,7 +36,7 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
         let memory = broker.account(0, false);
         let columns: Vec<_> = table.columns.iter().map(|column| (column.number, column.ty)).collect();
         let rows = columnar::live_rows(files, &table.columns, &memory)?;
-        write_anew(rows, &tables, storage, &columns, &memory, &cancelled)?;
+        write_anew(rows, &tables, storage, &columns, &options, &memory, &cancelled)?;
         tables.statement.finish()
     })
     .await
@@ -47,7 +50,7 @@ pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp:
         let columns = files[0].summary.columns()?;
         let memory = broker.account(0, false);
         let rows = columnar::live_rows_as_written(files, &memory)?;
-        write_anew(rows, &tables, storage, &columns, &memory, &CancellationToken::new())?;
+        write_anew(rows, &tables, storage, &columns, &WriteOptions::default(), &memory, &CancellationToken::new())?;
         tables.statement.finish().map(drop)
     })
     .await
@@ -58,6 +61,7 @@ fn write_anew(
     tables: &SegmentTables,
     storage: StorageId,
     columns: &[(ColumnNumber, Type)],
+    options: &WriteOptions,
     memory: &Account,
     cancelled: &CancellationToken,
 ) -> Result<()> {
@@ -72,7 +76,7 @@ fn write_anew(
         }
         let mut writer = match open.take() {
             Some(writer) => writer,
-            None => FileWriter::new(tables.create_file(storage)?, columns, memory)?,
+            None => FileWriter::with_options(tables.create_file(storage)?, columns, options, memory)?,
         };
         writer.write(&batch)?;
         if writer.is_full() {

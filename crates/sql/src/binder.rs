@@ -219,7 +219,10 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
-            Command::CreateIndex { table, columns } => self.skip_index(table, columns)?,
+            Command::CreateIndex { name, if_not_exists, table, columns } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns)?
+            }
+            Command::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
             Command::Drop { kind, names, if_exists, cascade } => {

@@ -54,7 +54,13 @@ pub(crate) enum Command {
     },
     CreateTable(CreateTable),
     CreateView(CreateView),
+    DropIndex {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
     CreateIndex {
+        name: Option<String>,
+        if_not_exists: bool,
         table: Name,
         columns: Vec<String>,
     },

@@ -49,7 +49,7 @@ impl Binder<'_> {
     }
 
     /// What a name could mean, in the order in which to try.
-    fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
+    pub fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
         let (schema, name) = self.split_name(name)?;
         // The names in a view were looked up when it was made, with the rights of whoever made it.
         if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty()) {

@@ -30,7 +30,8 @@ pub(crate) struct Weight {
     rows: u64,
     live_rows: u64,
     is_full: bool,
-    holds_dropped_column: bool,
+    /// Whether it holds a column that has been dropped, or lacks the filters of an index.
+    is_outdated: bool,
 }
 
 impl From<&Entry> for Weight {
@@ -40,21 +41,22 @@ impl From<&Entry> for Weight {
             rows: entry.file.summary.rows.into(),
             live_rows: entry.live_rows(),
             is_full: entry.file.summary.is_full,
-            holds_dropped_column: false,
+            is_outdated: false,
         }
     }
 }
 
 impl Weight {
-    /// `columns` are those that the table has now.
-    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber]) -> Result<Weight> {
+    /// `columns` are those that the table has now, and `indexed` those of them that are in an index.
+    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber], indexed: &[ColumnNumber]) -> Result<Weight> {
         let holds_dropped_column = file.summary.columns()?.iter().any(|(number, _)| !columns.contains(number));
+        let lacks_index = file.summary.bytes > TINY_BYTES && file.summary.lacks_index(indexed)?;
         Ok(Weight {
             bytes: file.summary.bytes,
             rows: file.summary.rows.into(),
             live_rows: file.live_rows(),
             is_full: file.summary.is_full,
-            holds_dropped_column,
+            is_outdated: holds_dropped_column || lacks_index,
         })
     }
 
@@ -64,7 +66,7 @@ impl Weight {
 
     fn is_hollow(&self, thorough: bool) -> bool {
         let deleted = self.rows - self.live_rows;
-        self.holds_dropped_column
+        self.is_outdated
             || deleted > 0 && (thorough || (self.bytes > TINY_BYTES && deleted * ROWS_PER_DELETED_ROW >= self.rows))
     }
 }
@@ -112,7 +114,7 @@ mod tests {
     use super::*;
 
     fn file(bytes: u64) -> Weight {
-        Weight { bytes, rows: 1000, live_rows: 1000, is_full: false, holds_dropped_column: false }
+        Weight { bytes, rows: 1000, live_rows: 1000, is_full: false, is_outdated: false }
     }
 
     #[test]

@@ -87,10 +87,11 @@ impl Statement {
         &self,
         storage: StorageId,
         columns: &[ColumnNumber],
+        indexed: &[ColumnNumber],
         thorough: bool,
     ) -> Result<Option<Arc<[VisibleFile]>>> {
         let files = self.files(storage)?;
-        let weights = files.iter().map(|file| Weight::of(file, columns)).collect::<Result<Vec<_>>>()?;
+        let weights = files.iter().map(|file| Weight::of(file, columns, indexed)).collect::<Result<Vec<_>>>()?;
         let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
         *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
         Ok(Some(files[range].into()))

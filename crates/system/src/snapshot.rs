@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 
 use model::catalog::{
-    Catalog, CheckConstraint, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+    Catalog, CheckConstraint, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
 };
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
@@ -28,11 +28,13 @@ pub struct Snapshot {
     pub(crate) listing: &'static Listing,
     /// The table of each constraint, worked out when first needed.
     constrained: OnceLock<HashMap<ObjectId, ObjectId>>,
+    /// The same for each index.
+    indexed: OnceLock<HashMap<ObjectId, ObjectId>>,
 }
 
 impl Snapshot {
     pub fn new(catalog: Catalog, asker: Asker, listing: &'static Listing) -> Self {
-        Self { catalog, asker, listing, constrained: OnceLock::new() }
+        Self { catalog, asker, listing, constrained: OnceLock::new(), indexed: OnceLock::new() }
     }
 
     pub(crate) fn schemas(&self) -> impl Iterator<Item = (&str, ObjectId)> {
@@ -67,6 +69,17 @@ impl Snapshot {
         let tables = || checks(self.catalog.relations()).map(|(table, check)| (check.id, table.id())).collect();
         let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
         Some((table, table.checks().iter().find(|check| check.id == id)?))
+    }
+
+    /// Each has its table.
+    pub(crate) fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
+        self.catalog.relations().flat_map(|table| table.indexes().iter().map(move |index| (table, index)))
+    }
+
+    pub(crate) fn index(&self, id: ObjectId) -> Option<(&Relation, &Index)> {
+        let tables = || self.indexes().map(|(table, index)| (index.id, table.id())).collect();
+        let table = self.catalog.get(*self.indexed.get_or_init(tables).get(&id)?)?;
+        Some((table, table.indexes().iter().find(|index| index.id == id)?))
     }
 
     /// Of the database, a schema or a relation.

@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use futures::future::join_all;
+use model::Rule;
+use testbed::wire::Wire;
 use testbed::{Cluster, eventually};
 
 use crate::{LEDGERLINE, python};
@@ -72,4 +74,22 @@ async fn a_segment_whose_manifest_is_on_the_disk_is_changed_restarted_and_failed
     let size = "--files 60 --columns 20 --tables 5 --holed-rows 24000000";
     let arguments = format!("files --ledgerline {LEDGERLINE} --port {port} --dir {dir} {size}");
     python("bench/benchmarks/depth.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
+}
+
+#[tokio::test]
+async fn files_that_were_written_before_an_index_gain_its_filters() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let mut session = Wire::connect(cluster.port(), "").await;
+    // A float is not taken for a key unless it has an index.
+    session.query("CREATE TABLE t AS SELECT n, sqrt(n * 7919 % 100003) AS x FROM generate_series(1, 100000) n").await;
+    let lookup = "SELECT n FROM t WHERE x = 100";
+    let before = session.query(lookup).await;
+    assert!(!session.rules_fired_by(lookup).await.unwrap().contains(Rule::BloomFilterPruning));
+    session.query("CREATE INDEX ON t (x)").await;
+    let is_pruned = async || {
+        let fired = Wire::connect(cluster.port(), "").await.rules_fired_by(lookup).await?;
+        fired.contains(Rule::BloomFilterPruning).then_some(())
+    };
+    eventually("compaction has added the filters", is_pruned).await;
+    assert_eq!(session.query(lookup).await, before);
 }

@@ -22,10 +22,10 @@ use arrow::datatypes::*;
 use model::version::{self, FormatVersion};
 use model::{Layout, Numeric, Result, SqlError};
 
-use model::bits;
-pub(crate) use model::bits::SLACK;
 pub(crate) use dictionary::{Dictionary, PagedDictionary};
 pub(crate) use frames::Zstd;
+use model::bits;
+pub(crate) use model::bits::SLACK;
 pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{TextContext, TextEncoder};
 

@@ -79,7 +79,8 @@ impl TextEncoder {
     }
 
     pub fn held_bytes(&self) -> usize {
-        let small_dictionary = self.small_dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size());
+        let small_dictionary =
+            self.small_dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size());
         self.dictionary_bytes() + small_dictionary + self.compressor.as_ref().map_or(0, |_| COMPRESSOR_BYTES)
     }
 

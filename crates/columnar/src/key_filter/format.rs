@@ -15,6 +15,7 @@ model::formats! {
         4 => max: i64,
         5 => members: Members,
         6 => listed: Option<Vec<i64>>,
+        #[advisory(V2)] 42 => listed_hashes: Option<Vec<i64>>,
     }
 
     custom Members {}

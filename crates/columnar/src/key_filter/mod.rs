@@ -13,8 +13,8 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
-use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bloom::string_member;
 use crate::mask::{and_not_null, mask_of};
 use crate::strings::Strings;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
@@ -50,6 +50,8 @@ pub struct KeyFilter {
     members: Members,
     /// Every order key, ascending, if there are few.
     listed: Option<Vec<i64>>,
+    /// The hash of every key, if the keys are a few strings.
+    listed_hashes: Option<Vec<i64>>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,14 +73,16 @@ impl KeyFilterBuilder {
     pub const DEFAULT_BYTES: usize = 512 << 10;
 
     pub fn new(layout: Layout, max_bytes: usize) -> Self {
+        let hashed = matches!(layout, Layout::Text | Layout::Bytes);
         let filter = KeyFilter {
-            hashed: matches!(layout, Layout::Text | Layout::Bytes),
+            hashed,
             is_of_dates: false,
             max_words: 1 << (max_bytes / 8).max(1).ilog2(),
             min: i64::MAX,
             max: i64::MIN,
             members: Members::None,
             listed: Some(Vec::new()),
+            listed_hashes: hashed.then(Vec::new),
         };
         Self { filter, waiting: Vec::new() }
     }
@@ -103,8 +107,12 @@ impl KeyFilterBuilder {
     pub fn insert(&mut self, keys: &dyn Array) {
         let ordered = without_nulls(order_keys(keys), keys);
         self.filter.widen(bounds(&ordered), Some(&ordered));
-        if !matches!(self.filter.members, Members::Any) {
-            self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
+        if matches!(self.filter.members, Members::Any) {
+            self.filter.listed_hashes = None;
+        } else {
+            let members = if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered };
+            extend_list(&mut self.filter.listed_hashes, Some(&members));
+            self.wait(&members);
         }
     }
 
@@ -151,6 +159,7 @@ impl KeyFilter {
     /// Lets through whatever either did.
     pub fn merge(&mut self, other: &KeyFilter) {
         self.widen((other.min, other.max), other.listed.as_deref());
+        extend_list(&mut self.listed_hashes, other.listed_hashes.as_deref());
         match (&self.members, &other.members) {
             (_, Members::None) | (Members::Any, _) => {}
             (Members::None, _) | (_, Members::Any) => self.members = other.members.clone(),
@@ -167,22 +176,13 @@ impl KeyFilter {
             Members::Bitmap { words, .. } | Members::Bloom(words) => words.capacity(),
             Members::None | Members::Any => 0,
         };
-        8 * (words + self.listed.as_ref().map_or(0, Vec::capacity))
+        8 * (words + self.listed.iter().chain(&self.listed_hashes).map(Vec::capacity).sum::<usize>())
     }
 
     /// Takes in the range of some order keys, and the keys themselves if they are known.
     fn widen(&mut self, (min, max): (i64, i64), keys: Option<&[i64]>) {
         (self.min, self.max) = (self.min.min(min), self.max.max(max));
-        self.listed = self.listed.take().zip(keys).and_then(|(mut listed, keys)| {
-            for &key in keys {
-                match listed.binary_search(&key) {
-                    Ok(_) => {}
-                    Err(_) if listed.len() == MAX_LISTED => return None,
-                    Err(place) => listed.insert(place, key),
-                }
-            }
-            Some(listed)
-        });
+        extend_list(&mut self.listed, keys);
     }
 
     /// Adds members that are already within the range. `total` is how many there will be in the end, if that is known.
@@ -265,7 +265,7 @@ impl KeyFilter {
 
     /// What stands for each key in a file's Bloom filters, if the keys are few.
     pub(crate) fn listed_members(&self) -> Option<&[i64]> {
-        self.listed.as_deref().filter(|_| !self.hashed)
+        if self.hashed { self.listed_hashes.as_deref() } else { self.listed.as_deref() }
     }
 
     /// Whether a test is one look-up in a bitmap, or less.
@@ -341,6 +341,20 @@ impl Members {
     }
 }
 
+/// Adds to an ascending list, or gives it up if the keys are not known or it grows too long.
+fn extend_list(list: &mut Option<Vec<i64>>, keys: Option<&[i64]>) {
+    *list = list.take().zip(keys).and_then(|(mut listed, keys)| {
+        for &key in keys {
+            match listed.binary_search(&key) {
+                Ok(_) => {}
+                Err(_) if listed.len() == MAX_LISTED => return None,
+                Err(place) => listed.insert(place, key),
+            }
+        }
+        Some(listed)
+    });
+}
+
 /// What stands for a composite key in a filter: a hash of all its parts, or NULL if any is.
 pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
     let mut combined = vec![0_i64; parts[0].len()];
@@ -357,7 +371,7 @@ pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
 }
 
 fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {
-    Strings::map(strings, |bytes| xxh3_64(bytes) as i64).into()
+    Strings::map(strings, string_member).into()
 }
 
 /// A member's word, and its bits in that word.

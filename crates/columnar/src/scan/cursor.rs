@@ -320,7 +320,8 @@ impl Place<'_> {
             Origin::File(position) => {
                 let stored = (position, self.scan.columns[column].0.layout());
                 let mut block = state.reader.read(&self.scan.files[*file], footer, stored, self.block, self.ahead)?;
-                if let Some(Dictionary::Paged(dictionary, bytes)) = block.dictionary.filter(|_| block.zone.has_values()) {
+                if let Some(Dictionary::Paged(dictionary, bytes)) = block.dictionary.filter(|_| block.zone.has_values())
+                {
                     let rows = positions.map_or(block.rows, <[u32]>::len);
                     let demand = Demand { column, file: *file, bytes, dictionary, rows };
                     self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;

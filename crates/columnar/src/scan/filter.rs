@@ -72,7 +72,7 @@ impl Filter {
                         columns: vec![ranges.column],
                         movable: true,
                         test: RowTest::Ranges(ranges),
- verdicts: Mutex::default(),
+                        verdicts: Mutex::default(),
                     });
                 }
                 zone_test => {
@@ -82,7 +82,7 @@ impl Filter {
                         columns: inputs.iter().map(|id| position(columns, *id)).collect::<Result<_>>()?,
                         movable: !condition.can_fail() && !condition.is_volatile(),
                         test: RowTest::Expression(Evaluator::new(&condition, &inputs, context)?),
- verdicts: Mutex::default(),
+                        verdicts: Mutex::default(),
                     });
                 }
             }
@@ -96,7 +96,13 @@ impl Filter {
                 [column] => ZoneTest::Keys { column, filter: filter.clone() },
                 _ => ZoneTest::Constant(Verdict::Unknown),
             };
-            filters.push(Filter { zone_test, columns: parts, movable: true, test: RowTest::Keys(filter), verdicts: Mutex::default() });
+            filters.push(Filter {
+                zone_test,
+                columns: parts,
+                movable: true,
+                test: RowTest::Keys(filter),
+                verdicts: Mutex::default(),
+            });
         }
         filters.sort_by_key(|filter| !filter.movable);
         Ok(filters)

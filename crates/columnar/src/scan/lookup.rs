@@ -14,7 +14,10 @@ const MOST_VALUES: usize = 64;
 /// Something that is true of every row that passes a condition. Columns are positions among the scan's.
 pub(super) enum Lookup {
     /// The column's value has one of these [members](member).
-    Members { column: usize, members: Vec<i64> },
+    Members {
+        column: usize,
+        members: Vec<i64>,
+    },
     All(Vec<Lookup>),
     Any(Vec<Lookup>),
 }

@@ -14,8 +14,8 @@ use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{Batch, ColumnNumber, Result, Value};
 
 pub(crate) use builder::SketchBuilder;
-pub(crate) use distinct::scramble;
 use distinct::DistinctCounter;
+pub(crate) use distinct::scramble;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;

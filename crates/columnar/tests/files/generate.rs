@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use expr::{CompareOp, Expr};
+use ledgerline_columnar::Encodings;
 use model::{Interval, Layout, Numeric, Type, Value};
 use rand::prelude::*;
 
@@ -22,6 +23,18 @@ pub const TYPES: [Type; 11] = [
     Type::Text,
     Type::Bytea,
 ];
+
+/// Each is mostly on, and half the time they are forced.
+pub fn encodings(rng: &mut StdRng) -> Encodings {
+    Encodings {
+        bloom_filters: rng.random_bool(0.8),
+        paged_dictionaries: rng.random_bool(0.8),
+        sized_frames: rng.random_bool(0.8),
+        zstd_text: rng.random_bool(0.8),
+        large_blocks: rng.random_bool(0.8),
+        is_forced: rng.random_bool(0.5),
+    }
+}
 
 pub fn rows(rng: &mut StdRng, types: &[Type], count: usize) -> Vec<Row> {
     let columns: Vec<Vec<Value>> = types.iter().map(|&ty| values(rng, ty, count)).collect();

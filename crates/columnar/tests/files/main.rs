@@ -3,6 +3,8 @@
 mod corruption;
 mod generate;
 mod key_filters;
+mod lookups;
 mod scans;
 mod statistics;
 mod table;
+mod text;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::AsArray;
 use expr::{CompareOp, Expr};
-use ledgerline_columnar::FileWriter;
+use ledgerline_columnar::{FileWriter, WriteOptions};
 use model::batch::BATCH_BYTES;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, SqlState, Type, Value};
@@ -28,7 +28,9 @@ proptest! {
         let whole = Batch::from_rows(&TYPES.map(Type::layout), &rows);
         let piece = *[7, 1000, 4096, 50_000].choose(rng).unwrap();
         let slices = (0..count).step_by(piece).map(|start| whole.slice(start, piece.min(count - start)));
-        assert!(Query::of(&TYPES).rows(&[write_batches(&TYPES, slices).0]).unwrap() == rows);
+        let options = WriteOptions { encodings: generate::encodings(rng), indexed: Vec::new() };
+        let file = write_batches_with(&TYPES, slices, &options, &account()).0;
+        assert!(Query::of(&TYPES).rows(&[file]).unwrap() == rows);
     }
 
     #[test]
@@ -47,7 +49,7 @@ fn check_random_scans(rng: &mut StdRng) {
         let rows = generate::rows(rng, &types[..width], count);
         let chance = *[0.0, 0.0, 0.001, 0.5, 0.99, 1.0].choose(rng).unwrap();
         let deleted: RoaringBitmap = (0..count as u32).filter(|_| rng.random_bool(chance)).collect();
-        let mut file = write(&types[..width], &rows).0;
+        let mut file = write_with(&types[..width], &rows, generate::encodings(rng)).0;
         for (mut row, number) in rows.into_iter().zip(0..).filter(|(_, number)| !deleted.contains(*number)) {
             row.resize(4, missing.clone());
             row.extend([Value::Int(position << 32 | i128::from(number)), Value::Int(7)]);

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use expr::{Column, ColumnId, CompareOp, Context, Expr};
-use ledgerline_columnar::{FileBytes, FileWriter, KeyFilter, Scan, ScanCursor, ScanRequest, VisibleFile};
+use ledgerline_columnar::{
+    Encodings, FileBytes, FileWriter, KeyFilter, Scan, ScanCursor, ScanRequest, VisibleFile, WriteOptions,
+};
 use memory::Account;
 use model::catalog::TableColumn;
 use model::{Batch, ColumnNumber, Result, SegmentId, StorageId, Type, Value};
@@ -56,7 +58,16 @@ pub fn numbered(types: &[Type]) -> Vec<(ColumnNumber, Type)> {
 }
 
 pub fn write_batches(types: &[Type], batches: impl IntoIterator<Item = Batch>) -> (VisibleFile, Arc<Copies>) {
-    let mut writer = FileWriter::new(Vec::new(), &numbered(types), &account()).unwrap();
+    write_batches_with(types, batches, &WriteOptions::default(), &account())
+}
+
+pub fn write_batches_with(
+    types: &[Type],
+    batches: impl IntoIterator<Item = Batch>,
+    options: &WriteOptions,
+    memory: &Account,
+) -> (VisibleFile, Arc<Copies>) {
+    let mut writer = FileWriter::with_options(Vec::new(), &numbered(types), options, memory).unwrap();
     batches.into_iter().for_each(|batch| writer.write(&batch).unwrap());
     let (bytes, summary) = writer.finish().unwrap();
     assert_eq!(summary.bytes, bytes.len() as u64);
@@ -65,8 +76,16 @@ pub fn write_batches(types: &[Type], batches: impl IntoIterator<Item = Batch>) -
 }
 
 pub fn write(types: &[Type], rows: &[Row]) -> (VisibleFile, Arc<Copies>) {
+    write_with(types, rows, Encodings::default())
+}
+
+pub fn write_with(types: &[Type], rows: &[Row], encodings: Encodings) -> (VisibleFile, Arc<Copies>) {
+    write_batches_with(types, batches_of(types, rows), &WriteOptions { encodings, indexed: Vec::new() }, &account())
+}
+
+pub fn batches_of(types: &[Type], rows: &[Row]) -> Vec<Batch> {
     let layouts: Vec<_> = types.iter().map(|ty| ty.layout()).collect();
-    write_batches(types, rows.chunks(3001).map(|rows| Batch::from_rows(&layouts, rows)))
+    rows.chunks(3001).map(|rows| Batch::from_rows(&layouts, rows)).collect()
 }
 
 pub fn ints(values: impl IntoIterator<Item = i64>) -> Vec<Row> {

@@ -135,9 +135,10 @@ struct TableWriter {
 }
 
 impl TableWriter {
-    fn new(target: Target, table: &TableRef, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Result<Self> {
+    fn new(mut target: Target, table: &TableRef, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Result<Self> {
         let position = |key: &ColumnNumber| columns.iter().position(|(number, _)| number == key);
         let key = table.partitioning.key.iter().map(position).collect::<Option<_>>();
+        target.options.indexed.clone_from(&table.indexed);
         Ok(Self {
             target,
             table: table.clone(),

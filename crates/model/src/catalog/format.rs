@@ -11,7 +11,7 @@ use crate::catalog::numbering::Newest;
 use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::{
-    Catalog, CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn, View,
+    Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
@@ -71,7 +71,10 @@ crate::formats! {
         6 => checks: Vec<CheckConstraint>,
         7 => is_unlogged: bool,
         8 => segments: u16,
+        #[since(V2)] 9 => indexes: Vec<Index>,
     }
+
+    struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber> }
 
     struct TableColumn {
         0 => number: ColumnNumber,

@@ -51,6 +51,7 @@ pub struct Table {
     pub checks: Vec<CheckConstraint>,
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
+    pub indexes: Vec<Index>,
 }
 
 impl Table {
@@ -59,8 +60,16 @@ impl Table {
         self.partitioning.storages()
     }
 
+    /// The columns that are in some index, ascending.
+    pub fn indexed_columns(&self) -> Vec<ColumnNumber> {
+        let is_indexed = |number: &ColumnNumber| self.indexes.iter().any(|index| index.columns.contains(number));
+        self.columns.iter().map(|column| column.number).filter(is_indexed).collect()
+    }
+
     fn validate(&self) -> Result<()> {
         let exists = |number: &ColumnNumber| self.columns.iter().any(|column| column.number == *number);
+        let mut indexed = self.indexes.iter().flat_map(|index| &index.columns);
+        partitions::require(indexed.all(exists), "an index needs a column that is gone")?;
         partitions::require(self.partitioning.key.iter().all(exists), "the partition key needs a column that is gone")?;
         partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
         PartitionIndex::new(&self.partitioning).map(drop)
@@ -85,6 +94,14 @@ pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
+}
+
+/// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Index {
+    pub id: ObjectId,
+    pub name: String,
+    pub columns: Vec<ColumnNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -116,6 +133,12 @@ pub struct QualifiedName {
 }
 
 impl QualifiedName {
+    /// Another name in the same schema.
+    #[must_use]
+    pub fn sibling(&self, name: &str) -> QualifiedName {
+        QualifiedName { schema: self.schema.clone(), name: name.to_owned() }
+    }
+
     pub fn is_temporary(&self) -> bool {
         self.schema.starts_with(TEMP_SCHEMA_PREFIX)
     }
@@ -151,6 +174,16 @@ impl Relation {
 
     pub fn checks(&self) -> &[CheckConstraint] {
         self.as_table().map_or(&[], |table| &table.checks)
+    }
+
+    pub fn indexes(&self) -> &[Index] {
+        self.as_table().map_or(&[], |table| &table.indexes)
+    }
+
+    /// Its own name, and then those of its indexes.
+    fn names(&self) -> impl Iterator<Item = QualifiedName> {
+        let of_indexes = self.indexes().iter().map(|index| self.name().sibling(&index.name));
+        [self.name().clone()].into_iter().chain(of_indexes)
     }
 
     pub fn as_table(&self) -> Option<&Arc<Table>> {
@@ -216,6 +249,7 @@ pub enum CatalogChange {
 pub struct Catalog {
     schemas: OrdMap<String, ObjectId>,
     relations: OrdMap<ObjectId, Relation>,
+    /// The name of an index leads to its table.
     names: OrdMap<QualifiedName, ObjectId>,
     roles: Roles,
     access: OrdMap<ObjectId, Access>,
@@ -262,7 +296,16 @@ impl Catalog {
     }
 
     pub fn find(&self, name: &QualifiedName) -> Option<&Relation> {
-        self.get(*self.names.get(name)?)
+        self.get(*self.names.get(name)?).filter(|relation| relation.name() == name)
+    }
+
+    pub fn table_of_index(&self, name: &QualifiedName) -> Option<&Arc<Table>> {
+        self.get(*self.names.get(name)?).filter(|relation| relation.name() != name)?.as_table()
+    }
+
+    /// Whether a relation or an index has this name.
+    pub fn is_name_taken(&self, name: &QualifiedName) -> bool {
+        self.names.contains_key(name)
     }
 
     pub fn relations(&self) -> impl Iterator<Item = &Relation> {
@@ -422,8 +465,11 @@ impl Catalog {
         if !self.has_schema(&name.schema) {
             return Err(no_such_schema(&name.schema));
         }
-        if self.names.insert(name.clone(), relation.id()).is_some() {
-            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", name.name)));
+        for name in relation.names() {
+            let message = format!("relation \"{}\" already exists", name.name);
+            if self.names.insert(name, relation.id()).is_some() {
+                return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
+            }
         }
         if relation.references().any(|id| self.get(id).is_none()) {
             return Err(changed_meanwhile());
@@ -435,7 +481,9 @@ impl Catalog {
 
     fn remove(&mut self, id: ObjectId) -> Result<Relation> {
         let relation = self.relations.remove(&id).ok_or_else(changed_meanwhile)?;
-        self.names.remove(relation.name());
+        for name in relation.names() {
+            self.names.remove(&name);
+        }
         Ok(relation)
     }
 }

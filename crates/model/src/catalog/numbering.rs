@@ -29,7 +29,8 @@ impl Newest {
         match change {
             CatalogChange::CreateSchema { id, .. } => self.object = self.object.max(*id),
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
-                self.object = new.checks().iter().map(|check| check.id).fold(self.object.max(new.id()), Ord::max);
+                let parts = new.checks().iter().map(|check| check.id).chain(new.indexes().iter().map(|index| index.id));
+                self.object = parts.fold(self.object.max(new.id()), Ord::max);
             }
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
             _ => {}

@@ -35,6 +35,7 @@ pub fn table_ref(table: &Table) -> TableRef {
         partitioning: table.partitioning.clone(),
         segments: table.segments,
         is_replicated: table.distribution == Distribution::Replicated,
+        indexed: table.indexed_columns(),
     }
 }
 

@@ -465,6 +465,7 @@ mod tests {
             segments,
             checks: Vec::new(),
             is_unlogged: false,
+            indexes: Vec::new(),
         }))
     }
 

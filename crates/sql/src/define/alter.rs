@@ -158,6 +158,7 @@ impl Binder<'_> {
         self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
 
         table.checks.retain(|check| !check.condition.checks_column(number));
+        table.indexes.retain(|index| !index.columns.contains(&number));
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;

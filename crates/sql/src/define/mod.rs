@@ -7,6 +7,7 @@ mod alter;
 mod comment;
 mod drop;
 mod grants;
+mod index;
 mod ownership;
 mod reject_log;
 mod roles;

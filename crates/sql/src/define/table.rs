@@ -10,7 +10,7 @@ use model::catalog::{
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
-use crate::column_names::{check_distinct_columns, column_position};
+use crate::column_names::check_distinct_columns;
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
@@ -45,7 +45,7 @@ impl Binder<'_> {
         }
         let name = self.place(name, *temporary)?;
         let tag = if matches!(content, TableContent::Query { .. }) { "CREATE TABLE AS" } else { "CREATE TABLE" };
-        if *if_not_exists && self.catalog.find(&name).is_some() {
+        if *if_not_exists && self.catalog.is_name_taken(&name) {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(tag));
         }
@@ -131,6 +131,7 @@ impl Binder<'_> {
             segments: self.environment.new_table_segments(),
             checks: Vec::new(),
             is_unlogged: false,
+            indexes: Vec::new(),
         };
         let mut checks = Vec::new();
         for element in elements {
@@ -261,15 +262,6 @@ impl Binder<'_> {
             bounds: Bounds::Range { from: bound(power), to: bound(power + 1) },
             storage: StorageId(self.environment.fresh_id()),
         }));
-    }
-
-    /// An index that is not unique changes no answer, and tools such as pandas ask for one out of habit.
-    pub fn skip_index(&mut self, table: &[String], columns: &[String]) -> Result<Statement> {
-        let table = self.table(table)?;
-        self.require_owner(table.id)?;
-        columns.iter().try_for_each(|name| column_position(&table, name).map(drop))?;
-        self.notice(SqlState::SUCCESSFUL_COMPLETION, "Ledgerline has no indexes, skipping".to_owned());
-        Ok(self.defined("CREATE INDEX"))
     }
 
     pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {

@@ -161,7 +161,7 @@ pub fn delete(statement: &Arc<Statement>, is_deleted: impl Fn(i64) -> bool) {
 
 /// Writes files of at most `rows_per_file`.
 pub fn compact(statement: &Arc<Statement>, rows_per_file: usize) {
-    if let Some(files) = statement.begin_compaction(TABLE, &[ColumnNumber(1)], true).unwrap() {
+    if let Some(files) = statement.begin_compaction(TABLE, &[ColumnNumber(1)], &[], true).unwrap() {
         rows_of(files).unwrap().chunks(rows_per_file).for_each(|rows| insert(statement, rows));
     }
 }

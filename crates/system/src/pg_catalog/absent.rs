@@ -45,16 +45,6 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_foreign_table(3118) {
             ftrelid: Oid, ftserver: Oid, ftoptions: TEXT_ARRAY,
         }
-        pg_catalog.pg_index(2610) {
-            indexrelid: Oid, indrelid: Oid, indnatts: Int2, indnkeyatts: Int2, indisunique: Bool,
-            indnullsnotdistinct: Bool, indisprimary: Bool, indisexclusion: Bool, indimmediate: Bool,
-            indisclustered: Bool, indisvalid: Bool, indcheckxmin: Bool, indisready: Bool, indislive: Bool,
-            indisreplident: Bool, indkey: Int2Vector, indcollation: OidVector, indclass: OidVector,
-            indoption: Int2Vector, indexprs: NodeTree, indpred: NodeTree,
-        }
-        pg_catalog.pg_indexes(12043) {
-            schemaname: Name, tablename: Name, indexname: Name, tablespace: Name, indexdef: Text,
-        }
         pg_catalog.pg_inherits(2611) {
             inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
         }

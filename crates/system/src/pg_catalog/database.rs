@@ -12,6 +12,8 @@ type System = crate::Relation<Snapshot>;
 pub const DEFAULT_COLLATION: u32 = 100;
 pub const C_COLLATION: u32 = 950;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
+/// PostgreSQL's id for its B-trees, which are its own default.
+pub const INDEX_ACCESS_METHOD: u32 = 403;
 const DEFAULT_TABLESPACE: u32 = 1663;
 const ENCODING: (i32, &str) = (6, "UTF8");
 /// All of PostgreSQL's encodings, in the order of their numbers.
@@ -79,11 +81,11 @@ const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
 );
 
 const PG_AM: System = relation!(pg_catalog.pg_am(2601), |_|
-    for () in [()] => {
-        oid: Oid = TABLE_ACCESS_METHOD,
-        amname: Name = "columnar",
+    for &(id, name, kind) in [(TABLE_ACCESS_METHOD, "columnar", 't'), (INDEX_ACCESS_METHOD, "bloom", 'i')] => {
+        oid: Oid = id,
+        amname: Name = name,
         amhandler: Reg(Registry::Proc) = no_routine(),
-        amtype: InternalChar = 't',
+        amtype: InternalChar = kind,
     }
 );
 

@@ -32,8 +32,6 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(table.map_or(0, |_| 0b11100).into_value())
         }),
         // NULL is PostgreSQL's answer for an oid that is no such thing, and here none is.
-        function("pg_get_indexdef", &[Oid], Text, nothing),
-        function("pg_get_indexdef", &[Oid, Int4, Bool], Text, nothing),
         function("pg_stat_get_numscans", &[Oid], Int8, nothing),
         function("pg_get_triggerdef", &[Oid], Text, nothing),
         function("pg_get_triggerdef", &[Oid, Bool], Text, nothing),

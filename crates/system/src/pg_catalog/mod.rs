@@ -6,6 +6,7 @@ mod absent;
 mod comments;
 mod database;
 mod definitions;
+mod indexes;
 mod names;
 mod object_names;
 mod privileges;
@@ -24,6 +25,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     comments::MODULE,
     database::MODULE,
     definitions::MODULE,
+    indexes::MODULE,
     object_names::MODULE,
     privileges::MODULE,
     relations::MODULE,

@@ -140,6 +140,10 @@ impl Snapshot {
     /// The shortest name that finds an object, if there is such an object.
     pub(crate) fn spell(&self, registry: Registry, id: ObjectId) -> Option<String> {
         Some(match registry {
+            Registry::Class if let Some((table, index)) = self.index(id) => match self.is_visible(table) {
+                true => quote_identifier(&index.name),
+                false => format!("{}.{}", quote_identifier(&table.name().schema), quote_identifier(&index.name)),
+            },
             Registry::Class => self.spell_relation(self.relation(id)?),
             Registry::Namespace => quote_identifier(self.schema_name(id)?),
             Registry::Role => quote_identifier(&self.catalog.roles().get(RoleId(id.0))?.name),

@@ -3,11 +3,11 @@
 use std::borrow::Cow;
 
 use expr::{Coercion, Expr};
-use model::catalog::{CheckConstraint, Distribution, Relation, TableColumn};
+use model::catalog::{CheckConstraint, Distribution, Index, Relation, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
-use super::database::TABLE_ACCESS_METHOD;
+use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
 use super::types::Traits;
 use crate::listing::{as_users_view, is_table};
 use crate::pg_catalog::{expression, view_definition};
@@ -43,15 +43,25 @@ pub const PG_NAMESPACE: System = relation!(pg_catalog.pg_namespace(2615), |snaps
     }
 );
 
+/// The relations, and then each index with its table.
+fn classes(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, Option<&Index>)> {
+    let relations = snapshot.relations().map(|relation| (relation, None));
+    relations.chain(snapshot.indexes().map(|(table, index)| (table, Some(index))))
+}
+
 pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
-    for relation in snapshot.relations() => {
-        oid: Oid = relation.id(),
-        relname: Name = &relation.name().name,
+    for &(relation, index) in classes(snapshot) => {
+        oid: Oid = index.map_or(relation.id(), |index| index.id),
+        relname: Name = index.map_or(&relation.name().name, |index| &index.name),
         relnamespace: Oid = snapshot.schema_of(relation),
-        reltype: Oid = snapshot.row_type(relation.id().0).map_or(NO_OID, RowType::oid),
+        reltype: Oid = snapshot.row_type(relation.id().0).filter(|_| index.is_none()).map_or(NO_OID, RowType::oid),
         reloftype: Oid = NO_OID,
         relowner: Oid = snapshot.owner(relation.id()),
-        relam: Oid = if relation.as_table().is_some() { TABLE_ACCESS_METHOD } else { NO_OID },
+        relam: Oid = match relation {
+            _ if index.is_some() => INDEX_ACCESS_METHOD,
+            Relation::Table(_) => TABLE_ACCESS_METHOD,
+            Relation::View(_) => NO_OID,
+        },
         relfilenode: Oid = NO_OID,
         reltablespace: Oid = NO_OID,
         relpages: Int4 = 0,
@@ -59,28 +69,32 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         reltuples: Float4 = -1.0,
         relallvisible: Int4 = 0,
         reltoastrelid: Oid = NO_OID,
-        relhasindex: Bool = false,
+        relhasindex: Bool = index.is_none() && !relation.indexes().is_empty(),
         relisshared: Bool = false,
         relpersistence: InternalChar = match relation.as_table() {
             _ if is_temp_schema(&relation.name().schema) => 't',
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = if is_table(relation) { 'r' } else { 'v' },
-        relnatts: Int2 = relation.as_table().map_or(relation.columns().len(), |table| usize::from(table.next_column.0) - 1),
-        relchecks: Int2 = relation.checks().len(),
+        relkind: InternalChar = if index.is_some() { 'i' } else if is_table(relation) { 'r' } else { 'v' },
+        relnatts: Int2 = match (relation, index) {
+            (_, Some(index)) => index.columns.len(),
+            (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
+            (Relation::View(view), None) => view.columns.len(),
+        },
+        relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
         relhasrules: Bool = !is_table(relation),
         relhastriggers: Bool = false,
         relhassubclass: Bool = false,
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = true,
-        relreplident: InternalChar = if relation.as_table().is_some() { 'd' } else { 'n' },
+        relreplident: InternalChar = if relation.as_table().is_some() && index.is_none() { 'd' } else { 'n' },
         relispartition: Bool = false,
         relrewrite: Oid = NO_OID,
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
-        relacl: ACL = snapshot.acl(relation.id()),
+        relacl: ACL = snapshot.acl(relation.id()).filter(|_| index.is_none()),
         reloptions: TEXT_ARRAY = NULL,
         relpartbound: NodeTree = NULL,
     }
@@ -264,7 +278,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
         tablename: Name = &table.name().name,
         tableowner: Name = snapshot.role_name(snapshot.owner(table.id())),
         tablespace: Name = NULL,
-        hasindexes: Bool = false,
+        hasindexes: Bool = !table.indexes().is_empty(),
         hasrules: Bool = false,
         hastriggers: Bool = false,
         rowsecurity: Bool = false,

@@ -26,9 +26,13 @@ impl Lowering<'_> {
     }
 
     pub(super) fn drop_objects(&self, drop: &raw::DropStmt) -> Result<Command> {
+        let names = || drop.objects.iter().map(|name| strings(items(name))).collect::<Result<_>>();
+        if drop.remove_type() == ObjectType::ObjectIndex {
+            return Ok(Command::DropIndex { names: names()?, if_exists: drop.missing_ok });
+        }
         Ok(Command::Drop {
             kind: self.object_kind(drop.remove_type())?,
-            names: drop.objects.iter().map(|name| strings(items(name))).collect::<Result<_>>()?,
+            names: names()?,
             if_exists: drop.missing_ok,
             cascade: drop.behavior() == raw::DropBehavior::DropCascade,
         })
@@ -265,7 +269,7 @@ pub(super) fn create_schema(schema: &raw::CreateSchemaStmt) -> Result<Command> {
     Ok(Command::CreateSchema { name: non_empty(&schema.schemaname), owner, if_not_exists: schema.if_not_exists })
 }
 
-/// Only one over plain columns, of which nothing is kept.
+/// Only one over plain columns. Its method and its orders are not kept, since every index is a Bloom filter.
 pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
     refuse(index.unique, "CREATE UNIQUE INDEX")?;
     refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
@@ -276,5 +280,10 @@ pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
         non_empty(&contents!(node, IndexElem)?.name).ok_or_else(|| SqlError::unsupported("an index on an expression"))
     };
     let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
-    Ok(Command::CreateIndex { table: relation_name(required(&index.relation)?), columns })
+    Ok(Command::CreateIndex {
+        name: non_empty(&index.idxname),
+        if_not_exists: index.if_not_exists,
+        table: relation_name(required(&index.relation)?),
+        columns,
+    })
 }

@@ -1,0 +1,80 @@
+//! Indexes, which are all Bloom filters on plain columns.
+
+use expr::quote_identifier;
+use model::Type::{self, Bool, Int4, Oid, Text};
+use model::catalog::{Index, Relation};
+use model::{Result, Value};
+
+use super::NO_OID;
+use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_INDEX, PG_INDEXES],
+    functions: &[
+        function("pg_get_indexdef", &[Oid], Text, index_definition),
+        function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
+    ],
+};
+
+const PG_INDEX: System = relation!(pg_catalog.pg_index(2610), |snapshot|
+    for (table, index) in snapshot.indexes() => {
+        indexrelid: Oid = index.id,
+        indrelid: Oid = table.id(),
+        indnatts: Int2 = index.columns.len(),
+        indnkeyatts: Int2 = index.columns.len(),
+        indisunique: Bool = false,
+        indnullsnotdistinct: Bool = false,
+        indisprimary: Bool = false,
+        indisexclusion: Bool = false,
+        indimmediate: Bool = true,
+        indisclustered: Bool = false,
+        indisvalid: Bool = true,
+        indcheckxmin: Bool = false,
+        indisready: Bool = true,
+        indislive: Bool = true,
+        indisreplident: Bool = false,
+        indkey: Int2Vector = array(Type::Int2Vector, index.columns.iter().copied()),
+        indcollation: OidVector = array(Type::OidVector, index.columns.iter().map(|_| NO_OID)),
+        indclass: OidVector = array(Type::OidVector, index.columns.iter().map(|_| NO_OID)),
+        indoption: Int2Vector = array(Type::Int2Vector, index.columns.iter().map(|_| 0)),
+        indexprs: NodeTree = NULL,
+        indpred: NodeTree = NULL,
+    }
+);
+
+const PG_INDEXES: System = relation!(pg_catalog.pg_indexes(12043), |snapshot|
+    for (table, index) in snapshot.indexes() => {
+        schemaname: Name = &table.name().schema,
+        tablename: Name = &table.name().name,
+        indexname: Name = &index.name,
+        tablespace: Name = NULL,
+        indexdef: Text = statement(table, index, qualified(table)),
+    }
+);
+
+/// The whole statement, or the name of the column at a position.
+fn index_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let Some((table, index)) = snapshot.index(args.object(0)) else { return Ok(NULL) };
+    let spelling = match args.values.get(1).and_then(Value::as_int) {
+        None | Some(0) if args.is_true(2) => statement(table, index, snapshot.spell_relation(table)),
+        None | Some(0) => statement(table, index, qualified(table)),
+        Some(wanted) => (1..).zip(column_names(table, index)).find(|(at, _)| *at == wanted).unwrap_or_default().1,
+    };
+    Ok(spelling.into_value())
+}
+
+fn statement(table: &Relation, index: &Index, table_name: String) -> String {
+    let columns = column_names(table, index).collect::<Vec<_>>().join(", ");
+    format!("CREATE INDEX {} ON {table_name} USING bloom ({columns})", quote_identifier(&index.name))
+}
+
+fn qualified(table: &Relation) -> String {
+    format!("{}.{}", quote_identifier(&table.name().schema), quote_identifier(&table.name().name))
+}
+
+fn column_names(table: &Relation, index: &Index) -> impl Iterator<Item = String> {
+    let column = |number| table.columns().iter().find(|column| column.number == number);
+    index.columns.iter().copied().filter_map(column).map(|column| quote_identifier(&column.name))
+}
