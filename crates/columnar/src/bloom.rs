@@ -37,7 +37,7 @@ const AMPLE_BITS: usize = 16;
 /// A column of fewer blocks is read too quickly to need filters.
 const LEAST_BLOCKS: usize = 4;
 /// Strings that are longer than this on average are not taken for keys.
-const LONGEST_KEY_BYTES: usize = 128;
+const LONGEST_KEY_BYTES: usize = 80;
 
 /// What stands for a value in a filter. NULL has nothing.
 pub(crate) fn member(value: &Value) -> Option<i64> {
@@ -158,11 +158,12 @@ impl BloomBuilder {
         self.filters.iter().map(|filter| size_of_val(&**filter)).sum()
     }
 
-    /// Whether a block leaves it possible that the column is a key. `is_coded` says that it suits a dictionary.
-    pub fn admits(&self, block: &PlainBlock, is_coded: bool) -> bool {
-        let is_long =
-            block.planes.is_empty() && Strings::of(block.array).all().len() > LONGEST_KEY_BYTES * block.array.len();
-        self.is_required || !block.zone.has_values() || !(is_coded || is_long)
+    /// Whether a block leaves it possible that the column is a key.
+    pub fn admits(&self, block: &PlainBlock) -> bool {
+        let is_long = block.planes.is_empty()
+            && Strings::of(block.array).all().len()
+                > LONGEST_KEY_BYTES * (block.array.len() - block.array.null_count());
+        self.is_required || !is_long
     }
 
     /// `stored_bytes` is what the block takes in the file.

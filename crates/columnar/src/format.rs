@@ -65,6 +65,7 @@ model::formats! {
         3 => zstd_text: bool,
         4 => large_blocks: bool,
         5 => is_forced: bool,
+        6 => decimal_floats: bool,
     }
 
     custom BlockEntry {}

@@ -17,7 +17,7 @@ use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
-use crate::encoding::{Encodings, PagedDictionary, PlainBlock, TextContext, TextEncoder, Zstd};
+use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::sketch::SketchBuilder;
@@ -27,6 +27,8 @@ use crate::zone::Zone;
 const GROUP_BLOCKS: usize = 16;
 const GROUP_BYTES: usize = 1 << 20;
 const FILE_BYTES: usize = 48 << 20;
+/// About how many times smaller rows are in a file than in a batch.
+const USUAL_RATIO: usize = 3;
 /// Bounds the footer of a file whose blocks take next to nothing.
 const FILE_BLOCK_ENTRIES: usize = 16 << 10;
 /// What the values of a fixed width may take in one block, before they are encoded.
@@ -77,9 +79,11 @@ impl Limits {
 pub struct FileWriter<W> {
     out: Output<W>,
     columns: Vec<ColumnWriter>,
-    text: TextContext,
+    context: EncodingContext,
     limits: Limits,
     most_rows: u32,
+    /// What a row takes in a batch, besides its strings.
+    row_width: usize,
     block_rows: usize,
     block_starts: Vec<u32>,
     /// The first block of the row group that is not written yet.
@@ -151,10 +155,11 @@ impl<W: Write> FileWriter<W> {
         };
         Ok(Self {
             out: Output { file: out, written: 0 },
-            text: TextContext { encodings, dictionary_room: 0, zstd: Zstd::default() },
+            context: EncodingContext { encodings, dictionary_room: 0, blocks_per_file: 0, zstd: Zstd::default() },
             limits: Limits::of(columns.len(), encodings),
             columns: columns.iter().map(column).collect(),
             most_rows: u32::MAX,
+            row_width,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
             group_start: 0,
@@ -209,7 +214,7 @@ impl<W: Write> FileWriter<W> {
         self.write_stripes()?;
         let blocks = self.blocks();
         for column in &mut self.columns {
-            column.text.close_dictionary(&mut self.text);
+            column.text.close_dictionary(&mut self.context);
             column.write_finished_dictionary(blocks, &mut self.out)?;
         }
         let sketch = if self.blocks() > 1 { Some(self.out.append(&self.sketch.encode()?)?) } else { None };
@@ -235,15 +240,17 @@ impl<W: Write> FileWriter<W> {
         let number = self.blocks();
         let end = self.block_starts[number].checked_add(waiting.rows as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
+        let plain_bytes = waiting.rows * self.row_width + waiting.string_bytes;
+        self.context.blocks_per_file = USUAL_RATIO * FILE_BYTES / plain_bytes.max(1);
         let mut dictionary_bytes: usize = self.columns.iter().map(|column| column.text.dictionary_bytes()).sum();
         // One column is put together at a time, so that it is encoded while it is in the cache.
         for (position, column) in self.columns.iter_mut().enumerate() {
             let parts: Vec<_> = waiting.batches.iter().map(|batch| batch.column(position).clone()).collect();
             let array = concat(&parts)?;
             let plain = PlainBlock::new(&array);
-            self.text.dictionary_room = self.limits.dictionary_bytes.saturating_sub(dictionary_bytes);
+            self.context.dictionary_room = self.limits.dictionary_bytes.saturating_sub(dictionary_bytes);
             dictionary_bytes -= column.text.dictionary_bytes();
-            column.encode(&plain, &mut self.text)?;
+            column.encode(&plain, &mut self.context)?;
             dictionary_bytes += column.text.dictionary_bytes();
             column.write_finished_dictionary(number, &mut self.out)?;
             self.sketch.count(position, &plain);
@@ -295,7 +302,7 @@ impl<W: Write> FileWriter<W> {
         let waiting = self.waiting.held_bytes + self.waiting.string_bytes;
         waiting
             + self.sketch.held_bytes()
-            + self.text.zstd.held_bytes()
+            + self.context.zstd.held_bytes()
             + self.columns.iter().map(column).sum::<usize>()
     }
 
@@ -329,7 +336,7 @@ impl<W: Write> Output<W> {
 }
 
 impl ColumnWriter {
-    fn encode(&mut self, plain: &PlainBlock, context: &mut TextContext) -> Result<()> {
+    fn encode(&mut self, plain: &PlainBlock, context: &mut EncodingContext) -> Result<()> {
         let start = self.group.len();
         plain.encode(&mut self.text, context, &mut self.group);
         let extent = Extent::of(start, &self.group[start..])?;
@@ -338,7 +345,7 @@ impl ColumnWriter {
         if let Some(sizes) = &mut self.string_bytes {
             sizes.push(Strings::of(plain.array).all().len() as u32);
         }
-        self.bloom.take_if(|bloom| !bloom.admits(plain, self.text.is_coded()));
+        self.bloom.take_if(|bloom| !bloom.admits(plain));
         if let Some(bloom) = &mut self.bloom {
             bloom.add(plain, extent.length as usize);
         }

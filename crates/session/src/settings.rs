@@ -105,6 +105,7 @@ const DEFINITIONS: &[Definition] = &[
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
     setting("ledgerline.broadcast", "on", Kind::Bool),
+    setting("ledgerline.decimal_floats", "on", Kind::Bool),
     setting("ledgerline.disabled_rules", "", Kind::Rules),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
@@ -322,6 +323,7 @@ impl Settings {
             sized_frames: self.is_on("ledgerline.sized_frames"),
             zstd_text: self.is_on("ledgerline.zstd_text"),
             large_blocks: self.is_on("ledgerline.large_blocks"),
+            decimal_floats: self.is_on("ledgerline.decimal_floats"),
             is_forced: self.is_on("ledgerline.force_encodings"),
         };
         executor::Tuning {

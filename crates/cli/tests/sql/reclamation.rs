@@ -4,8 +4,7 @@ use std::path::Path;
 
 use futures::future::join_all;
 use model::Rule;
-use testbed::wire::Wire;
-use testbed::{Cluster, eventually};
+use testbed::{Cluster, Wire, eventually};
 
 use crate::{LEDGERLINE, python};
 

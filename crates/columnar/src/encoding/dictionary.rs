@@ -15,7 +15,7 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::strings::{from_parts, offsets_of};
 
 use super::frames::{self, Codec};
-use super::{SLACK, TextContext, ill_formed};
+use super::{EncodingContext, SLACK, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
 
@@ -33,20 +33,28 @@ const LEAST_REPEATS: usize = 4;
 pub(super) struct DictionaryLimits {
     entries: usize,
     bytes: usize,
+    /// The most that a column may seem to have, if its first blocks repeat little.
+    distinct_values: usize,
 }
 
 impl DictionaryLimits {
     pub fn in_footer(room: usize) -> Self {
-        Self { entries: MOST_FOOTER_ENTRIES, bytes: room.min(MOST_FOOTER_BYTES) }
+        Self { entries: MOST_FOOTER_ENTRIES, bytes: room.min(MOST_FOOTER_BYTES), distinct_values: MOST_FOOTER_ENTRIES }
     }
 
-    pub fn paged(room: usize) -> Self {
-        Self { entries: MOST_PAGED_ENTRIES, bytes: room.min(MOST_PAGED_BYTES) }
+    /// For a column that will have about `values` in the file, so that an entry is used twice or more.
+    pub fn paged(room: usize, values: usize) -> Self {
+        let distinct_values = (values / 2).min(MOST_PAGED_ENTRIES);
+        Self { entries: MOST_PAGED_ENTRIES, bytes: room.min(MOST_PAGED_BYTES), distinct_values }
     }
 
     #[must_use]
     pub fn at_least(self, other: Self) -> Self {
-        Self { entries: self.entries.max(other.entries), bytes: self.bytes.max(other.bytes) }
+        Self {
+            entries: self.entries.max(other.entries),
+            bytes: self.bytes.max(other.bytes),
+            distinct_values: self.distinct_values.max(other.distinct_values),
+        }
     }
 }
 
@@ -102,7 +110,7 @@ impl DictionaryBuilder {
     pub fn add(&mut self, array: &dyn Array, limits: DictionaryLimits) -> Result<Vec<i64>, Refusal> {
         let old_entries = self.entries();
         let codes = self.codes_of(array, limits).and_then(|codes| {
-            if self.is_worthwhile(array, old_entries, limits) { Ok(codes) } else { Err(Refusal::TooFewRepeats) }
+            if self.is_worthwhile(array, &codes, old_entries, limits) { Ok(codes) } else { Err(Refusal::TooFewRepeats) }
         });
         if codes.is_ok() {
             self.values += array.len() - array.null_count();
@@ -132,21 +140,23 @@ impl DictionaryBuilder {
         Ok(codes)
     }
 
-    /// Judges the block that was just added. Either a third of its values were repeats, or its few repeats imply, as
-    /// birthdays do, that all of the column's distinct values will fit.
-    fn is_worthwhile(&self, array: &dyn Array, old_entries: usize, limits: DictionaryLimits) -> bool {
+    /// Judges the block that was just given `codes`. Either a third of its values were repeats, or its few repeats
+    /// imply, as birthdays do, that the column has few enough distinct values.
+    fn is_worthwhile(&self, array: &dyn Array, codes: &[i64], old_entries: usize, limits: DictionaryLimits) -> bool {
         let values = array.len() - array.null_count();
         let new_entries = self.entries() - old_entries;
         if new_entries <= (values * 2 / 3).max(array.len() / 128) {
             return true;
         }
-        let repeats = values - new_entries;
-        if repeats < LEAST_REPEATS {
-            // A sparse column shows few values in a block, and those cost little to keep.
-            return limits.entries > MOST_FOOTER_ENTRIES && values * 8 < array.len() && self.entries() < 1024;
-        }
-        let distinct = values * (old_entries + new_entries / 2) / repeats;
-        distinct <= limits.entries && distinct * self.bytes.len() / self.entries() <= limits.bytes
+        // Repeats among neighbouring rows say nothing of the whole column, so later blocks are judged by old entries.
+        let (repeats, entries) = match old_entries {
+            0 => (values - new_entries, new_entries / 2),
+            _ => (codes.iter().filter(|&&code| code < old_entries as i64).count() - array.null_count(), old_entries),
+        };
+        let distinct = values * entries / repeats.max(1);
+        repeats >= LEAST_REPEATS
+            && distinct <= limits.distinct_values
+            && distinct * self.bytes.len() / self.entries() <= limits.bytes
     }
 
     fn insert(&mut self, hash: u64, string: &[u8]) -> u16 {
@@ -167,7 +177,7 @@ impl DictionaryBuilder {
         DictionaryValues::new(&StringArray::from_iter_values(values))
     }
 
-    pub fn into_pages(self, context: &mut TextContext) -> DictionaryPages {
+    pub fn into_pages(self, context: &mut EncodingContext) -> DictionaryPages {
         let entries = self.entries();
         let page_entries = match context.encodings.is_forced {
             true => FORCED_PAGE_ENTRIES.max(entries / 64),

@@ -2,12 +2,13 @@
 //!
 //! A block that is all NULL, or all one integer, has no bytes: its zone describes it. Any other begins with a bitmap
 //! of the rows that are not NULL, if some are. Then come strings as [`text`] lays them out, or else one to three
-//! *planes* of [`integers`]: a float's bits, the halves of a wide decimal, the fields of an interval.
+//! *planes* of [`integers`]: one for [`floats`], the halves of a wide decimal, the fields of an interval.
 //!
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
 //! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
 
 mod dictionary;
+mod floats;
 mod frames;
 mod integers;
 mod symbols;
@@ -27,7 +28,7 @@ pub(crate) use frames::Zstd;
 use model::bits;
 pub(crate) use model::bits::SLACK;
 pub(crate) use symbols::SymbolTable;
-pub(crate) use text::{TextContext, TextEncoder};
+pub(crate) use text::{EncodingContext, TextEncoder};
 
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
@@ -44,6 +45,8 @@ pub struct Encodings {
     pub zstd_text: bool,
     /// Blocks of a wide table that hold more text than one batch.
     pub large_blocks: bool,
+    /// Floats that are decimals, stored as whole numbers.
+    pub decimal_floats: bool,
     /// For tests: uses the others on small data too, where they do not pay.
     pub is_forced: bool,
 }
@@ -55,6 +58,7 @@ impl Encodings {
         sized_frames: false,
         zstd_text: false,
         large_blocks: false,
+        decimal_floats: false,
         is_forced: false,
     };
 
@@ -72,6 +76,7 @@ impl Default for Encodings {
             sized_frames: true,
             zstd_text: true,
             large_blocks: true,
+            decimal_floats: true,
             is_forced: false,
         }
     }
@@ -100,7 +105,7 @@ impl<'a> PlainBlock<'a> {
         Self { array, zone, planes }
     }
 
-    pub fn encode(&self, text: &mut TextEncoder, context: &mut TextContext, out: &mut Vec<u8>) {
+    pub fn encode(&self, text: &mut TextEncoder, context: &mut EncodingContext, out: &mut Vec<u8>) {
         let zone = self.zone;
         let exact = keys_are_values(Layout::of(self.array));
         if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
@@ -113,6 +118,11 @@ impl<'a> PlainBlock<'a> {
         match self.planes.as_slice() {
             [] => text.encode(self.array, context, out),
             [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), out),
+            [plane] if context.encodings.decimal_floats => match Layout::of(self.array) {
+                Layout::F32 => floats::encode::<f32>(plane, out),
+                Layout::F64 => floats::encode::<f64>(plane, out),
+                layout => unreachable!("{layout:?} does not have one plane"),
+            },
             planes => planes.iter().for_each(|plane| integers::encode(plane, out)),
         }
     }
@@ -210,8 +220,8 @@ impl EncodedBlock<'_> {
             Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows, positions)?, nulls),
             Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows, positions)?, nulls),
             Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows, positions)?, nulls),
-            Layout::F32 => primitive::<Float32Type>(plane()?.map(|bits| f32::from_bits(bits as u32)).collect(), nulls),
-            Layout::F64 => primitive::<Float64Type>(plane()?.map(|bits| f64::from_bits(bits as u64)).collect(), nulls),
+            Layout::F32 => primitive::<Float32Type>(floats::decode(input, rows, positions)?, nulls),
+            Layout::F64 => primitive::<Float64Type>(floats::decode(input, rows, positions)?, nulls),
             Layout::I128 => {
                 let values = plane()?.zip(plane()?).map(|(low, excess)| join_halves(low, excess));
                 primitive::<Decimal128Type>(values.collect(), nulls)

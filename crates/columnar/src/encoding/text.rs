@@ -34,10 +34,12 @@ const MIN_ZSTD_LENGTH: usize = 24;
 const ZSTD_ADVANTAGE: f64 = 1.5;
 
 /// What the columns of one file share while it is written.
-pub(crate) struct TextContext {
+pub(crate) struct EncodingContext {
     pub encodings: Encodings,
     /// How much more the dictionaries may take, all together.
     pub dictionary_room: usize,
+    /// About how many blocks like the current one would fill the file.
+    pub blocks_per_file: usize,
     pub zstd: Zstd,
 }
 
@@ -64,7 +66,7 @@ enum Choice {
 }
 
 impl TextEncoder {
-    /// It keeps about `budget` bytes between blocks, besides its share of [`TextContext::dictionary_room`].
+    /// It keeps about `budget` bytes between blocks, besides its share of [`EncodingContext::dictionary_room`].
     pub fn new(budget: usize, layout: Layout) -> Self {
         Self {
             budget,
@@ -88,13 +90,8 @@ impl TextEncoder {
         self.dictionary.as_ref().map_or(0, DictionaryBuilder::held_bytes)
     }
 
-    /// Whether every block so far is stored as codes.
-    pub fn is_coded(&self) -> bool {
-        self.dictionary.is_some()
-    }
-
     /// Has later blocks be spelled out.
-    pub fn close_dictionary(&mut self, context: &mut TextContext) {
+    pub fn close_dictionary(&mut self, context: &mut EncodingContext) {
         let Some(dictionary) = self.dictionary.take().filter(|dictionary| !dictionary.is_empty()) else { return };
         let is_paged = context.encodings.paged_dictionaries
             && (context.encodings.is_forced || !dictionary.fits(self.footer_limits()));
@@ -111,7 +108,7 @@ impl TextEncoder {
         (self.small_dictionary, self.symbols)
     }
 
-    pub(super) fn encode(&mut self, array: &dyn Array, context: &mut TextContext, out: &mut Vec<u8>) {
+    pub(super) fn encode(&mut self, array: &dyn Array, context: &mut EncodingContext, out: &mut Vec<u8>) {
         if let Some(mut codes) = self.codes(array, context) {
             array.nulls().inspect(|nulls| super::fill_nulls(&mut codes, nulls));
             out.push(CODES);
@@ -147,12 +144,13 @@ impl TextEncoder {
     }
 
     /// A code for each row, unless the block does not suit a dictionary.
-    fn codes(&mut self, array: &dyn Array, context: &mut TextContext) -> Option<Vec<i64>> {
+    fn codes(&mut self, array: &dyn Array, context: &mut EncodingContext) -> Option<Vec<i64>> {
         let in_footer = self.footer_limits();
         let dictionary = self.dictionary.as_mut()?;
         let is_paged = context.encodings.paged_dictionaries;
         let room = dictionary.held_bytes() + context.dictionary_room;
-        let limits = if is_paged { DictionaryLimits::paged(room).at_least(in_footer) } else { in_footer };
+        let values = (array.len() - array.null_count()) * context.blocks_per_file;
+        let limits = if is_paged { DictionaryLimits::paged(room, values).at_least(in_footer) } else { in_footer };
         let mut outcome = dictionary.add(array, limits);
         if is_paged && outcome == Err(Refusal::Full) && dictionary.has_paid() {
             let full = std::mem::take(dictionary);
@@ -165,7 +163,7 @@ impl TextEncoder {
         outcome.ok()
     }
 
-    fn choose_codec(&mut self, strings: Strings, values: usize, context: &mut TextContext) -> Choice {
+    fn choose_codec(&mut self, strings: Strings, values: usize, context: &mut EncodingContext) -> Choice {
         let Encodings { zstd_text, is_forced, .. } = context.encodings;
         let all = strings.all();
         if is_forced && zstd_text && all.len().is_multiple_of(2) {

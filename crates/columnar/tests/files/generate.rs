@@ -32,6 +32,7 @@ pub fn encodings(rng: &mut StdRng) -> Encodings {
         sized_frames: rng.random_bool(0.8),
         zstd_text: rng.random_bool(0.8),
         large_blocks: rng.random_bool(0.8),
+        decimal_floats: rng.random_bool(0.8),
         is_forced: rng.random_bool(0.5),
     }
 }
