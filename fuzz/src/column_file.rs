@@ -33,10 +33,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let sizes: &[usize] = if sample.0 == Type::Int8 { &[600, 4200] } else { &[20, 600] };
         let forced = Encodings { is_forced: true, ..Encodings::default() };
         let usual = sizes.iter().map(|&size| (size, Encodings::default()));
-        // Forced strings take zstd or not by their total length, so several sizes are needed to reach both.
-        let others = [(600, Encodings::NONE), (20, forced), (21, forced), (600, forced), (601, forced)];
+        // Forced strings take their codec by their total length, so several sizes are needed to reach each.
+        let others = [(600, Encodings::NONE), (600, forced)].into_iter().chain((20..26).map(|size| (size, forced)));
         let is_string = sample.0.layout().width().is_none();
-        for (size, encodings) in usual.chain(others.into_iter().filter(|_| is_string || sample.0 == Type::Int8)) {
+        for (size, encodings) in usual.chain(others.filter(|_| is_string || sample.0 == Type::Int8)) {
             let options = WriteOptions { encodings, indexed: Vec::new() };
             let columns = [(ColumnNumber(1), sample.0)];
             let mut writer = FileWriter::with_options(Vec::new(), &columns, &options, &rows::account()).unwrap();

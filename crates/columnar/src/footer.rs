@@ -39,6 +39,8 @@ pub(crate) struct ColumnIndex {
     /// In the order of their blocks.
     pub paged_dictionaries: Vec<PagedDictionary>,
     pub bloom_stripes: Vec<BloomStripe>,
+    /// Where the tokens are, if some of the blocks are made of them.
+    pub vocabulary: Option<Extent>,
 }
 
 impl ColumnIndex {
@@ -49,7 +51,7 @@ impl ColumnIndex {
     /// The extents of everything but the blocks.
     pub fn pages(&self) -> impl Iterator<Item = &Extent> {
         let of_dictionaries = self.paged_dictionaries.iter().flat_map(|dictionary| &dictionary.pages);
-        of_dictionaries.chain(self.bloom_stripes.iter().flat_map(|stripe| &stripe.pages))
+        of_dictionaries.chain(self.bloom_stripes.iter().flat_map(|stripe| &stripe.pages)).chain(&self.vocabulary)
     }
 }
 

@@ -46,6 +46,7 @@ model::formats! {
         #[since(V2)] 3 => string_bytes: Vec<u32>,
         #[since(V2)] 4 => paged_dictionaries: Vec<PagedDictionary>,
         #[since(V2)] 5 => bloom_stripes: Vec<BloomStripe>,
+        #[since(V2)] 6 => vocabulary: Option<Extent>,
     }
 
     struct PagedDictionary {
@@ -66,6 +67,7 @@ model::formats! {
         4 => large_blocks: bool,
         5 => is_forced: bool,
         6 => decimal_floats: bool,
+        7 => token_text: bool,
     }
 
     custom BlockEntry {}

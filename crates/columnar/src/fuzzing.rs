@@ -55,7 +55,10 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
 fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
     let of_blocks = column.blocks.iter_mut().map(|entry| &mut entry.extent);
     let of_dictionaries = column.paged_dictionaries.iter_mut().flat_map(|dictionary| &mut dictionary.pages);
-    of_blocks.chain(of_dictionaries).chain(column.bloom_stripes.iter_mut().flat_map(|stripe| &mut stripe.pages))
+    of_blocks
+        .chain(of_dictionaries)
+        .chain(column.bloom_stripes.iter_mut().flat_map(|stripe| &mut stripe.pages))
+        .chain(&mut column.vocabulary)
 }
 
 /// Looks a few values up in the file's Bloom filters.

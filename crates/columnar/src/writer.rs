@@ -29,6 +29,7 @@ const GROUP_BYTES: usize = 1 << 20;
 const FILE_BYTES: usize = 48 << 20;
 /// About how many times smaller rows are in a file than in a batch.
 const USUAL_RATIO: usize = 3;
+const SMALL_FILE_STRING_BYTES: usize = 4 << 10;
 /// Bounds the footer of a file whose blocks take next to nothing.
 const FILE_BLOCK_ENTRIES: usize = 16 << 10;
 /// What the values of a fixed width may take in one block, before they are encoded.
@@ -39,7 +40,7 @@ const MAX_WAITING_BATCHES: usize = 64;
 /// A block's strings, and a row group, may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
 const BYTES_PER_COLUMN: usize = 32 << 10;
 pub(crate) const LARGE_BLOCK_BYTES: usize = 3 << 20;
-/// Shared by the paged dictionaries that are being filled.
+/// Shared by the paged dictionaries that are being filled, and the encoders of tokens.
 const DICTIONARY_BYTES: usize = 8 << 20;
 /// Shared by the Bloom filters that wait for their stripes to fill.
 const STRIPE_BYTES: usize = 1 << 20;
@@ -70,7 +71,7 @@ impl Limits {
         Limits {
             block_string_bytes: large.max(BATCH_BYTES),
             group_bytes: large.max(GROUP_BYTES),
-            dictionary_bytes: if encodings.paged_dictionaries { DICTIONARY_BYTES } else { 0 },
+            dictionary_bytes: if encodings.paged_dictionaries || encodings.token_text { DICTIONARY_BYTES } else { 0 },
         }
     }
 }
@@ -110,6 +111,7 @@ struct ColumnWriter {
     /// `None` once the column has shown that Bloom filters would not help it.
     bloom: Option<BloomBuilder>,
     bloom_stripes: Vec<BloomStripe>,
+    vocabulary: Option<Extent>,
 }
 
 /// The rows of the next block.
@@ -118,7 +120,11 @@ struct Waiting {
     batches: Vec<Batch>,
     rows: usize,
     string_bytes: usize,
-    held_bytes: usize,
+    /// How many of the batches, from the first, were made by joining others, and what they hold.
+    joined: usize,
+    joined_bytes: usize,
+    /// What the rest hold.
+    loose_bytes: usize,
 }
 
 impl<W: Write> FileWriter<W> {
@@ -140,7 +146,7 @@ impl<W: Write> FileWriter<W> {
             }
             BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)
         };
-        let needs_sizes = encodings.large_blocks || encodings.zstd_text;
+        let needs_sizes = encodings.large_blocks || encodings.zstd_text || encodings.token_text;
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
@@ -152,6 +158,7 @@ impl<W: Write> FileWriter<W> {
             paged_dictionaries: Vec::new(),
             bloom: bloom(number, ty),
             bloom_stripes: Vec::new(),
+            vocabulary: None,
         };
         Ok(Self {
             out: Output { file: out, written: 0 },
@@ -213,9 +220,14 @@ impl<W: Write> FileWriter<W> {
         let is_full = self.is_full();
         self.write_stripes()?;
         let blocks = self.blocks();
+        let string_bytes = self.columns.iter().flat_map(|column| column.string_bytes.iter().flatten());
+        let is_small = string_bytes.map(|&bytes| bytes as usize).sum::<usize>() <= SMALL_FILE_STRING_BYTES;
         for column in &mut self.columns {
+            // A small file's sizes would be much of its footer, and a reader can do without them.
+            column.string_bytes.take_if(|_| is_small);
             column.text.close_dictionary(&mut self.context);
             column.write_finished_dictionary(blocks, &mut self.out)?;
+            column.vocabulary = column.text.vocabulary().map(|bytes| self.out.append(&bytes)).transpose()?;
         }
         let sketch = if self.blocks() > 1 { Some(self.out.append(&self.sketch.encode()?)?) } else { None };
         let (summaries, columns): (Vec<_>, Vec<_>) = self.columns.drain(..).map(ColumnWriter::finish).unzip();
@@ -299,7 +311,7 @@ impl<W: Write> FileWriter<W> {
                 + column.bloom.as_ref().map_or(0, BloomBuilder::held_bytes)
         };
         // Waiting strings are copied once more when their block is put together.
-        let waiting = self.waiting.held_bytes + self.waiting.string_bytes;
+        let waiting = self.waiting.joined_bytes + self.waiting.loose_bytes + self.waiting.string_bytes;
         waiting
             + self.sketch.held_bytes()
             + self.context.zstd.held_bytes()
@@ -369,6 +381,7 @@ impl ColumnWriter {
             string_bytes: self.string_bytes.unwrap_or_default(),
             paged_dictionaries: self.paged_dictionaries,
             bloom_stripes: self.bloom_stripes,
+            vocabulary: self.vocabulary,
         };
         (ColumnSummary { is_indexed: self.bloom.is_some(), ..self.summary }, index)
     }
@@ -378,13 +391,17 @@ impl Waiting {
     fn push(&mut self, batch: Batch, string_bytes: usize) -> Result<()> {
         self.rows += batch.rows();
         self.string_bytes += string_bytes;
-        self.held_bytes += batch.held_bytes();
+        self.loose_bytes += batch.held_bytes();
         self.batches.push(batch);
         // Small batches are mostly overhead, and slices keep their parents alive.
-        let most_bytes = BLOCK_FIXED_BYTES + 2 * self.string_bytes.max(BATCH_BYTES);
-        if self.batches.len() > MAX_WAITING_BATCHES || self.held_bytes > most_bytes {
-            self.batches = vec![Batch::concat(&self.batches)?];
-            self.held_bytes = self.batches[0].flat_bytes();
+        let loose = &self.batches[self.joined..];
+        if loose.len() > MAX_WAITING_BATCHES || self.loose_bytes > BLOCK_FIXED_BYTES + 2 * BATCH_BYTES {
+            let joined = Batch::concat(loose)?;
+            self.joined_bytes += joined.flat_bytes();
+            self.loose_bytes = 0;
+            self.batches.truncate(self.joined);
+            self.batches.push(joined);
+            self.joined += 1;
         }
         Ok(())
     }

@@ -125,6 +125,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
     setting("ledgerline.table_partitions", "1", Kind::Integer(1, 10)),
     setting("ledgerline.table_segments", "0", Kind::Integer(0, u16::MAX as i64)),
+    setting("ledgerline.token_text", "on", Kind::Bool),
     setting("ledgerline.zstd_text", "on", Kind::Bool),
 ];
 
@@ -321,6 +322,7 @@ impl Settings {
             bloom_filters: self.is_on("ledgerline.bloom_filters"),
             paged_dictionaries: self.is_on("ledgerline.paged_dictionaries"),
             sized_frames: self.is_on("ledgerline.sized_frames"),
+            token_text: self.is_on("ledgerline.token_text"),
             zstd_text: self.is_on("ledgerline.zstd_text"),
             large_blocks: self.is_on("ledgerline.large_blocks"),
             decimal_floats: self.is_on("ledgerline.decimal_floats"),

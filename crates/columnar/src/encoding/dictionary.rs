@@ -14,7 +14,7 @@ use model::Result;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::strings::{from_parts, offsets_of};
 
-use super::frames::{self, Codec};
+use super::frames::{self, Codec, Tables};
 use super::{EncodingContext, SLACK, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
@@ -266,7 +266,7 @@ impl PagedDictionary {
         let mut stored = self.pages[page].read(file)?;
         stored.extend([0; SLACK]);
         let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries) as usize;
-        let (offsets, bytes) = frames::decode(&stored, entries, None, positions).ok_or_else(ill_formed)?;
+        let (offsets, bytes) = frames::decode(&stored, entries, Tables::default(), positions).ok_or_else(ill_formed)?;
         if out.bytes.len() + bytes.len() > self.string_bytes as usize {
             return Err(ill_formed());
         }

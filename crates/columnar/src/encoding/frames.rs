@@ -3,14 +3,15 @@
 //!
 //! ```text
 //!  PLAIN, FSST                │ kind │ lengths │ size, frame of 256 rows │ size, frame │ ...
-//!  SIZED_FSST, SIZED_ZSTD     │ kind │ lengths │ rows in a frame │ sizes │ frame │ frame │ ...
+//!  SIZED_FSST, _TOKENS, _ZSTD │ kind │ lengths │ rows in a frame │ sizes │ frame │ frame │ ...
 //! ```
 //!
-//! FSST has no state, so frames that lie end to end are decoded in one call, and can be tiny at no cost to a scan.
+//! FSST and tokens have no state, so frames that lie end to end are decoded in one call, and can be tiny at no cost to a scan.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{Buffer, OffsetBuffer};
 use model::bits::{put_varint, take_bytes, take_varint};
 use model::copying::look_up;
 use model::strings::offsets_of;
@@ -18,15 +19,17 @@ use zstd::zstd_safe::{self, CCtx, DCtx};
 
 use super::integers::{self, FRAME_ROWS, take_below};
 use super::symbols::{DECOMPRESSION_SLACK, SymbolTable};
+use super::tokens::{TokenDecoder, TokenEncoder};
 use crate::strings::Strings;
 
 pub(super) const PLAIN: u8 = 1;
 const FSST: u8 = 2;
 const SIZED_FSST: u8 = 3;
 const SIZED_ZSTD: u8 = 4;
+const SIZED_TOKENS: u8 = 5;
 
 /// What a frame holds on average, before it is compressed.
-const FSST_FRAME_BYTES: usize = 1 << 10;
+const SMALL_FRAME_BYTES: usize = 1 << 10;
 const ZSTD_FRAME_BYTES: usize = 64 << 10;
 const ZSTD_LEVEL: i32 = 1;
 /// zstd's ratio has no bound, so this bounds what an ill-formed block can make a reader allocate.
@@ -34,10 +37,23 @@ pub(super) const MOST_ZSTD_BYTES: usize = 4 << 20;
 /// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
 const RUN_BYTES: usize = 16 << 10;
 
+thread_local! {
+    /// About 100 KB. Making one asks the processor for its features, which in a virtual machine costs more than a frame.
+    static ZSTD_DECODER: RefCell<DCtx<'static>> = RefCell::new(memory::charge_to_process(DCtx::create));
+}
+
 pub(super) enum Codec<'a> {
     Plain,
     Fsst(&'a fsst::Compressor),
+    Tokens(&'a TokenEncoder),
     Zstd(&'a mut Zstd),
+}
+
+/// The tables of a column, by which its frames may have been compressed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tables<'a> {
+    pub symbols: Option<&'a SymbolTable>,
+    pub tokens: Option<&'a TokenDecoder>,
 }
 
 /// zstd's working memory, which is allocated when it is first needed.
@@ -52,7 +68,7 @@ impl Zstd {
         self.context.as_ref().map_or(0, CCtx::sizeof) + self.output.capacity()
     }
 
-    pub(super) fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
+    fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
         self.output.clear();
         self.output.reserve(zstd_safe::compress_bound(plain.len()));
         let context = self.context.get_or_insert_with(CCtx::create);
@@ -66,7 +82,8 @@ pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &m
     let rows = strings.rows();
     let (kind, frame_bytes) = match codec {
         Codec::Plain => (PLAIN, None),
-        Codec::Fsst(_) if is_sized => (SIZED_FSST, Some(FSST_FRAME_BYTES)),
+        Codec::Fsst(_) if is_sized => (SIZED_FSST, Some(SMALL_FRAME_BYTES)),
+        Codec::Tokens(_) => (SIZED_TOKENS, Some(SMALL_FRAME_BYTES)),
         Codec::Fsst(_) => (FSST, None),
         Codec::Zstd(_) => (SIZED_ZSTD, Some(ZSTD_FRAME_BYTES)),
     };
@@ -94,10 +111,17 @@ pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &m
 }
 
 impl Codec<'_> {
+    pub fn compressed_bytes(mut self, plain: &[u8]) -> usize {
+        let mut out = Vec::new();
+        self.compress(plain, &mut out);
+        out.len()
+    }
+
     fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
         match self {
             _ if plain.is_empty() => {}
             Codec::Plain => out.extend_from_slice(plain),
+            Codec::Tokens(encoder) => encoder.compress(plain, out),
             Codec::Zstd(zstd) => zstd.compress(plain, out),
             Codec::Fsst(compressor) => {
                 out.reserve(2 * plain.len() + 2);
@@ -116,39 +140,33 @@ impl Codec<'_> {
 pub(super) fn decode(
     mut input: &[u8],
     rows: usize,
-    symbols: Option<&SymbolTable>,
+    tables: Tables,
     positions: Option<&[u32]>,
-) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
+) -> Option<(OffsetBuffer<i32>, Buffer)> {
     let kind = take_bytes(&mut input, 1)?[0];
     let lengths = integers::decode::<i32>(&mut input, rows, None)?;
     let offsets = offsets_of(&lengths)?;
-    let mut frames = Frames::parse(kind, input, &offsets, symbols)?;
-    let Some(mut positions) = positions else {
-        let mut bytes = Vec::with_capacity(offsets[rows] as usize + DECOMPRESSION_SLACK);
-        let mut frame = 0;
-        while frame < frames.stored.len() {
-            let end = (frame + 1..).find(|&next| !frames.continues_at(next))?;
-            frames.append(frame..end, &mut bytes)?;
-            frame = end;
+    let frames = Frames::parse(kind, input, &offsets, tables)?;
+    let mut positions = match positions {
+        None => return Some((offsets.clone(), frames.span(0..rows)?)),
+        Some(positions @ &[first, ..]) if positions.iter().copied().eq(first..first + positions.len() as u32) => {
+            let span = first as usize..first as usize + positions.len();
+            return Some((offsets_of(&lengths[span.clone()])?, frames.span(span)?));
         }
-        return Some((offsets, bytes));
+        Some(positions) => positions,
     };
     let wanted_offsets = offsets_of(&look_up(&lengths, positions, |length| length))?;
-    let mut bytes = Vec::with_capacity(wanted_offsets[positions.len()] as usize + DECOMPRESSION_SLACK);
+    let mut bytes = Vec::with_capacity(wanted_offsets[positions.len()] as usize);
     let mut scratch = Vec::new();
     while !positions.is_empty() {
         let run = frames.run_for(positions);
         let run_rows = frames.rows_of(run.clone());
         let wanted = take_below(&mut positions, run_rows.end);
-        if wanted.len() == run_rows.len() && wanted.is_sorted_by(|a, b| a < b) {
-            frames.append(run, &mut bytes)?;
-            continue;
-        }
         let plain = frames.plain(run, &mut scratch)?;
         let place = |row: u32| (offsets[row as usize] - offsets[run_rows.start]) as usize;
         wanted.iter().for_each(|&row| bytes.extend_from_slice(&plain[place(row)..place(row + 1)]));
     }
-    Some((wanted_offsets, bytes))
+    Some((wanted_offsets, bytes.into()))
 }
 
 /// The frames of one block.
@@ -165,17 +183,19 @@ struct Frames<'a> {
 enum Decoder<'a> {
     Plain,
     Fsst(&'a SymbolTable),
-    Zstd(DCtx<'static>),
+    Tokens(&'a TokenDecoder),
+    Zstd,
 }
 
 impl<'a> Frames<'a> {
-    fn parse(kind: u8, mut input: &'a [u8], offsets: &'a [i32], symbols: Option<&'a SymbolTable>) -> Option<Self> {
+    fn parse(kind: u8, mut input: &'a [u8], offsets: &'a [i32], tables: Tables<'a>) -> Option<Self> {
         let rows = offsets.len() - 1;
-        // A byte of FSST stands for a symbol of at most eight.
+        // A byte of FSST stands for a symbol of at most eight, and one of tokens for under eleven.
         let (decoder, most_bytes) = match kind {
             PLAIN => (Decoder::Plain, input.len()),
-            FSST | SIZED_FSST => (Decoder::Fsst(symbols?), 8 * input.len()),
-            SIZED_ZSTD => (Decoder::Zstd(DCtx::try_create()?), MOST_ZSTD_BYTES),
+            FSST | SIZED_FSST => (Decoder::Fsst(tables.symbols?), 8 * input.len()),
+            SIZED_TOKENS => (Decoder::Tokens(tables.tokens?), 11 * input.len()),
+            SIZED_ZSTD => (Decoder::Zstd, MOST_ZSTD_BYTES),
             _ => return None,
         };
         if offsets[rows] as usize > most_bytes {
@@ -199,9 +219,24 @@ impl<'a> Frames<'a> {
         Some(Frames { decoder, offsets, frame_rows, bytes, stored })
     }
 
+    /// The strings of some neighbouring rows. There must be a row.
+    fn span(&self, rows: Range<usize>) -> Option<Buffer> {
+        let all = rows.start / self.frame_rows..rows.end.div_ceil(self.frame_rows);
+        let mut bytes = Vec::with_capacity(self.plain_bytes(all.clone()) + DECOMPRESSION_SLACK);
+        let mut frame = all.start;
+        while frame < all.end {
+            let end = (frame + 1..all.end).find(|&next| !self.continues_at(next)).unwrap_or(all.end);
+            self.append(frame..end, &mut bytes)?;
+            frame = end;
+        }
+        let skipped = self.offsets[rows.start] - self.offsets[all.start * self.frame_rows];
+        let length = self.offsets[rows.end] - self.offsets[rows.start];
+        Some(Buffer::from(bytes).slice_with_length(skipped as usize, length as usize))
+    }
+
     /// Whether this frame exists, and can be decoded in one call with the one before it.
     fn continues_at(&self, frame: usize) -> bool {
-        matches!(self.decoder, Decoder::Fsst(_))
+        matches!(self.decoder, Decoder::Fsst(_) | Decoder::Tokens(_))
             && self.stored.get(frame).is_some_and(|stored| stored.start == self.stored[frame - 1].end)
     }
 
@@ -233,7 +268,7 @@ impl<'a> Frames<'a> {
     }
 
     /// The strings of a run of frames, which are put in `scratch` unless they are stored plain.
-    fn plain<'b>(&mut self, frames: Range<usize>, scratch: &'b mut Vec<u8>) -> Option<&'b [u8]>
+    fn plain<'b>(&self, frames: Range<usize>, scratch: &'b mut Vec<u8>) -> Option<&'b [u8]>
     where
         'a: 'b,
     {
@@ -245,17 +280,19 @@ impl<'a> Frames<'a> {
         Some(scratch)
     }
 
-    fn append(&mut self, frames: Range<usize>, out: &mut Vec<u8>) -> Option<()> {
+    fn append(&self, frames: Range<usize>, out: &mut Vec<u8>) -> Option<()> {
         let length = self.plain_bytes(frames.clone());
         let stored = self.stored_bytes(frames);
-        match &mut self.decoder {
+        match self.decoder {
             Decoder::Fsst(symbols) if length > 0 => symbols.decompress(stored, length, out),
-            Decoder::Zstd(context) if length > 0 => {
+            Decoder::Tokens(tokens) => tokens.decompress(stored, length, out),
+            Decoder::Zstd if length > 0 => {
                 out.reserve(length);
                 let start = out.len() as u64;
                 let mut end = std::io::Cursor::new(out);
                 end.set_position(start);
-                (context.decompress(&mut end, stored).ok()? == length).then_some(())
+                (ZSTD_DECODER.with_borrow_mut(|context| context.decompress(&mut end, stored)).ok()? == length)
+                    .then_some(())
             }
             _ => (stored.len() == length).then(|| out.extend_from_slice(stored)),
         }

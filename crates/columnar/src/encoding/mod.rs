@@ -13,6 +13,7 @@ mod frames;
 mod integers;
 mod symbols;
 mod text;
+mod tokens;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -24,11 +25,12 @@ use model::version::{self, FormatVersion};
 use model::{Layout, Numeric, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, PagedDictionary};
-pub(crate) use frames::Zstd;
+pub(crate) use frames::{Tables, Zstd};
 use model::bits;
 pub(crate) use model::bits::SLACK;
 pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{EncodingContext, TextEncoder};
+pub(crate) use tokens::TokenDecoder;
 
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
@@ -42,6 +44,8 @@ pub struct Encodings {
     pub paged_dictionaries: bool,
     /// Frames of FSST that are sized in bytes, so that one row is cheap to fetch.
     pub sized_frames: bool,
+    /// Long text as codes into a vocabulary of 4,096 tokens.
+    pub token_text: bool,
     pub zstd_text: bool,
     /// Blocks of a wide table that hold more text than one batch.
     pub large_blocks: bool,
@@ -56,6 +60,7 @@ impl Encodings {
         bloom_filters: false,
         paged_dictionaries: false,
         sized_frames: false,
+        token_text: false,
         zstd_text: false,
         large_blocks: false,
         decimal_floats: false,
@@ -74,6 +79,7 @@ impl Default for Encodings {
             bloom_filters: true,
             paged_dictionaries: true,
             sized_frames: true,
+            token_text: true,
             zstd_text: true,
             large_blocks: true,
             decimal_floats: true,
@@ -183,7 +189,7 @@ pub(crate) struct EncodedBlock<'a> {
     pub bytes: &'a [u8],
     /// What its codes stand for, if it has codes.
     pub dictionary: Option<Dictionary<'a>>,
-    pub symbols: Option<&'a SymbolTable>,
+    pub tables: Tables<'a>,
 }
 
 impl EncodedBlock<'_> {
@@ -252,7 +258,7 @@ impl EncodedBlock<'_> {
     }
 }
 
-fn ill_formed() -> SqlError {
+pub(crate) fn ill_formed() -> SqlError {
     SqlError::corrupted("an ill-formed block in a table's file")
 }
 

@@ -1,8 +1,8 @@
 //! Strings: as codes into a [dictionary](super::dictionary) while they repeat enough, and otherwise spelled out in
 //! compressed [frames](super::frames).
 //!
-//! The codec of the frames is chosen by trying each on a sample. FSST decodes fastest and has the smallest frames, so
-//! zstd is used only for long strings that it makes much smaller.
+//! The codec of the frames is chosen by trying each on a sample. FSST and [`tokens`] decode several times as fast as
+//! zstd and have tiny frames, so zstd is used only for long strings that it makes much smaller.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use model::strings::from_parts;
 use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Refusal};
 use super::frames::{self, Codec, Zstd};
 use super::symbols::SymbolTable;
+use super::tokens::{self, TokenEncoder, Vocabulary};
 use super::{EncodedBlock, Encodings, integers};
 use crate::strings::Strings;
 
@@ -28,15 +29,17 @@ const COMPRESSOR_BYTES: usize = 192 << 10;
 /// The codec is chosen again after this many blocks, in case the column has changed.
 const BLOCKS_PER_TRIAL: u32 = 16;
 const TRIAL_BYTES: usize = 32 << 10;
-/// Strings that are shorter than this on average never use zstd, whose cost for each row they cannot repay.
-const MIN_ZSTD_LENGTH: usize = 24;
-/// zstd is chosen if FSST's output is more than this many times as large.
+/// Strings that are shorter than this on average use only FSST.
+const MIN_LONG_LENGTH: usize = 24;
+const MIN_TOKEN_TRAINING_BYTES: usize = 40 << 10;
+/// A codec is chosen if the output of those that were tried before it is more than this many times as large.
+const TOKENS_ADVANTAGE: f64 = 1.05;
 const ZSTD_ADVANTAGE: f64 = 1.5;
 
 /// What the columns of one file share while it is written.
 pub(crate) struct EncodingContext {
     pub encodings: Encodings,
-    /// How much more the dictionaries may take, all together.
+    /// How much more the dictionaries and the encoders of tokens may take, all together.
     pub dictionary_room: usize,
     /// About how many blocks like the current one would fill the file.
     pub blocks_per_file: usize,
@@ -54,14 +57,32 @@ pub(crate) struct TextEncoder {
     pub finished: Option<DictionaryPages>,
     symbols: Option<SymbolTable>,
     compressor: Option<fsst::Compressor>,
+    tokens: Option<Tokens>,
+    has_learned_tokens: bool,
+    /// The total length of the strings that have been spelled out.
+    spelled_bytes: usize,
     choice: Choice,
     blocks_until_trial: u32,
+}
+
+struct Tokens {
+    vocabulary: Vocabulary,
+    encoder: TokenEncoder,
+    is_used: bool,
+}
+
+impl Tokens {
+    fn train(text: &[u8]) -> Tokens {
+        let vocabulary = Vocabulary::train(text);
+        Tokens { encoder: TokenEncoder::new(&vocabulary), vocabulary, is_used: false }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Choice {
     Plain,
     Fsst,
+    Tokens,
     Zstd,
 }
 
@@ -75,6 +96,9 @@ impl TextEncoder {
             finished: None,
             symbols: None,
             compressor: None,
+            tokens: None,
+            has_learned_tokens: false,
+            spelled_bytes: 0,
             choice: Choice::Plain,
             blocks_until_trial: 0,
         }
@@ -86,8 +110,15 @@ impl TextEncoder {
         self.dictionary_bytes() + small_dictionary + self.compressor.as_ref().map_or(0, |_| COMPRESSOR_BYTES)
     }
 
+    /// What it has taken of [`EncodingContext::dictionary_room`].
     pub fn dictionary_bytes(&self) -> usize {
         self.dictionary.as_ref().map_or(0, DictionaryBuilder::held_bytes)
+            + self.tokens.as_ref().map_or(0, |_| TokenEncoder::HELD_BYTES)
+    }
+
+    /// The column's vocabulary as it is stored, if a block has needed it.
+    pub fn vocabulary(&self) -> Option<Vec<u8>> {
+        self.tokens.as_ref().map(|tokens| tokens.vocabulary.to_bytes())
     }
 
     /// Has later blocks be spelled out.
@@ -116,15 +147,24 @@ impl TextEncoder {
         }
         let strings = Strings::of(array);
         let plain_bytes = strings.all().len();
-        if self.blocks_until_trial == 0 || self.choice == Choice::Plain && self.symbols.is_none() {
-            self.choice = self.choose_codec(strings, array.len() - array.null_count(), context);
+        let values = array.len() - array.null_count();
+        let is_untrained = self.choice == Choice::Plain && self.symbols.is_none();
+        let is_ripe = plain_bytes >= MIN_LONG_LENGTH * values && self.may_learn_tokens(plain_bytes, context);
+        if self.blocks_until_trial == 0 || is_untrained || is_ripe || context.encodings.is_forced {
+            self.choice = self.choose_codec(strings, values, context);
+            self.tokens.take_if(|tokens| !tokens.is_used && self.choice != Choice::Tokens);
             self.blocks_until_trial = BLOCKS_PER_TRIAL;
         }
         self.blocks_until_trial -= 1;
+        self.spelled_bytes += plain_bytes;
         let start = out.len();
         let is_framed = context.encodings.sized_frames;
         let codec = match self.choice {
             Choice::Zstd if plain_bytes <= frames::MOST_ZSTD_BYTES => Codec::Zstd(&mut context.zstd),
+            Choice::Tokens if let Some(tokens) = &mut self.tokens => {
+                tokens.is_used = true;
+                Codec::Tokens(&tokens.encoder)
+            }
             Choice::Plain => Codec::Plain,
             _ => self.compressor(strings).map_or(Codec::Plain, Codec::Fsst),
         };
@@ -163,23 +203,51 @@ impl TextEncoder {
         outcome.ok()
     }
 
+    /// `values` is how many of the strings are not NULL.
     fn choose_codec(&mut self, strings: Strings, values: usize, context: &mut EncodingContext) -> Choice {
-        let Encodings { zstd_text, is_forced, .. } = context.encodings;
+        let Encodings { token_text, zstd_text, is_forced, .. } = context.encodings;
         let all = strings.all();
-        if is_forced && zstd_text && all.len().is_multiple_of(2) {
-            return Choice::Zstd;
+        match all.len() % 3 {
+            0 if is_forced && zstd_text => return Choice::Zstd,
+            1 if is_forced && token_text => {
+                self.tokens.get_or_insert_with(|| Tokens::train(all));
+                return Choice::Tokens;
+            }
+            _ => {}
         }
+        // A vocabulary flatters the text that it was learned from, so the sample is kept apart.
+        let (rest, sample) = all.split_at(all.len() - (all.len() / 4).min(TRIAL_BYTES));
         let Some(compressor) = self.compressor(strings) else { return Choice::Plain };
-        let sample = &all[all.len().saturating_sub(TRIAL_BYTES)..];
-        let fsst_bytes = compressor.compress(sample).len();
-        if zstd_text && all.len() >= MIN_ZSTD_LENGTH * values {
-            let mut compressed = Vec::new();
-            context.zstd.compress(sample, &mut compressed);
-            if compressed.len() as f64 * ZSTD_ADVANTAGE < fsst_bytes.min(sample.len()) as f64 {
-                return Choice::Zstd;
+        let mut best = (Choice::Plain, sample.len());
+        let mut offer = |choice, codec: Codec, advantage: f64| {
+            let bytes = codec.compressed_bytes(sample);
+            if bytes as f64 * advantage < best.1 as f64 {
+                best = (choice, bytes);
+            }
+        };
+        offer(Choice::Fsst, Codec::Fsst(compressor), 1.0);
+        if all.len() >= MIN_LONG_LENGTH * values {
+            if self.tokens.is_none() && self.may_learn_tokens(all.len(), context) {
+                self.tokens = Some(Tokens::train(rest));
+                self.has_learned_tokens = true;
+            }
+            if let Some(tokens) = &self.tokens {
+                offer(Choice::Tokens, Codec::Tokens(&tokens.encoder), TOKENS_ADVANTAGE);
+            }
+            if zstd_text {
+                offer(Choice::Zstd, Codec::Zstd(&mut context.zstd), ZSTD_ADVANTAGE);
             }
         }
-        if fsst_bytes < sample.len() || sample.len() < MIN_TRAINING_BYTES { Choice::Fsst } else { Choice::Plain }
+        best.0
+    }
+
+    /// A vocabulary is slow to learn, so it waits until the column has had several times as much text as it learns from.
+    fn may_learn_tokens(&self, block_bytes: usize, context: &EncodingContext) -> bool {
+        context.encodings.token_text
+            && !self.has_learned_tokens
+            && block_bytes >= MIN_TOKEN_TRAINING_BYTES
+            && self.spelled_bytes >= 3 * block_bytes.min(tokens::TRAINING_BYTES) / 2
+            && context.dictionary_room >= TokenEncoder::HELD_BYTES
     }
 
     /// Learns the column's symbols from the first block that is large enough.
@@ -207,10 +275,10 @@ pub(super) fn decode(
         let codes = integers::decode::<u32>(&mut { codes }, block.rows, positions)?;
         return (block.layout == Layout::Text).then(|| Arc::new(UInt32Array::new(codes.into(), nulls)) as ArrayRef);
     }
-    let (offsets, bytes) = frames::decode(input, block.rows, block.symbols, positions)?;
+    let (offsets, bytes) = frames::decode(input, block.rows, block.tables, positions)?;
     Some(match block.layout {
-        Layout::Text => Arc::new(from_parts::<Utf8Type>(offsets, bytes.into(), nulls)?),
-        _ => Arc::new(from_parts::<BinaryType>(offsets, bytes.into(), nulls)?),
+        Layout::Text => Arc::new(from_parts::<Utf8Type>(offsets, bytes, nulls)?),
+        _ => Arc::new(from_parts::<BinaryType>(offsets, bytes, nulls)?),
     })
 }
 
@@ -236,7 +304,7 @@ mod tests {
             zone,
             bytes: &bytes,
             dictionary: Some(Dictionary::Loaded(&dictionary)),
-            symbols: None,
+            tables: Default::default(),
         };
         let is_accepted = block.decode(None).is_ok();
         assert_eq!(block.decode(Some(&[1])).is_ok(), is_accepted);

@@ -23,7 +23,7 @@ use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::{Morsel, Origin, Scan};
-use crate::encoding::Dictionary;
+use crate::encoding::{Dictionary, TokenDecoder};
 use crate::writer::LARGE_BLOCK_BYTES;
 use crate::zone::Verdict;
 
@@ -156,7 +156,8 @@ impl ScanCursor {
                 ..=BATCH_BYTES => 3 * largest,
                 _ => (8 * largest).min(largest + LONGEST_TEXT_BYTES),
             };
-            buffer + ty.layout().width().map_or(4 * rows + text, |width| width * rows)
+            let tokens = index.and_then(|index| index.vocabulary).map_or(0, |_| TokenDecoder::HELD_BYTES);
+            buffer + tokens + ty.layout().width().map_or(4 * rows + text, |width| width * rows)
         };
         let strings = blocks().map(|block| morsel.string_bytes(0..self.columns.len(), block)).max().unwrap_or(0);
         // Slices bound the text that is decoded at once, but only a huge value makes a block larger than this.

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use model::{Layout, Result};
 
 use crate::VisibleFile;
-use crate::encoding::{Dictionary, EncodedBlock, SLACK};
+use crate::encoding::{Dictionary, EncodedBlock, SLACK, Tables, TokenDecoder, ill_formed};
+use crate::file::Extent;
 use crate::footer::{BlockEntry, Footer};
 
 /// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
@@ -27,6 +28,8 @@ pub(crate) struct BlockReader {
     last: Option<u32>,
     /// How many blocks in a row have been asked for. It outlasts `forget`, as a guess at what comes next.
     streak: usize,
+    /// The last vocabulary that was needed, with its file's key and its place there. It outlasts `forget` too.
+    tokens: Option<((u64, Extent), TokenDecoder)>,
 }
 
 /// The blocks that the scan will come to next, and how many bytes a reader may hold for them.
@@ -90,6 +93,11 @@ impl BlockReader {
             extent.check_or_replace(&*file.bytes, bytes)?;
             (self.last, self.streak) = (Some(block), self.streak + 1);
         }
+        let vocabulary = index.vocabulary.map(|extent| (file.bytes.cache_key(), extent));
+        self.tokens.take_if(|(known, _)| Some(*known) != vocabulary);
+        if let Some(id @ (_, extent)) = vocabulary.filter(|_| self.tokens.is_none()) {
+            self.tokens = Some((id, TokenDecoder::new(&extent.read(&*file.bytes)?).ok_or_else(ill_formed)?));
+        }
         Ok(EncodedBlock {
             layout,
             rows: footer.block_rows(block as usize) as usize,
@@ -99,7 +107,7 @@ impl BlockReader {
                 Some(dictionary) => Some(Dictionary::Paged(dictionary, &*file.bytes)),
                 None => index.dictionary.as_ref().map(Dictionary::Loaded),
             },
-            symbols: index.symbols.as_ref(),
+            tables: Tables { symbols: index.symbols.as_ref(), tokens: self.tokens.as_ref().map(|(_, tokens)| tokens) },
         })
     }
 

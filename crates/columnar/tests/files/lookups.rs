@@ -27,7 +27,10 @@ fn equals(ty: Type, row: i64) -> Query {
 /// Returns the share of the file that the query read.
 fn share_read(query: &Query, (file, copies): &(VisibleFile, Arc<Copies>), expected: &[Row]) -> f64 {
     copies.bytes_read.store(0, Relaxed);
-    assert_eq!(query.rows(std::slice::from_ref(file)).unwrap(), expected);
+    let mut found = query.rows(std::slice::from_ref(file)).unwrap();
+    // A run-time filter may let other rows through, for the join to reject.
+    found.retain(|row| query.key_filters.is_empty() || expected.contains(row));
+    assert_eq!(found, expected);
     copies.bytes_read.load(Relaxed) as f64 / file.summary.bytes as f64
 }
 

@@ -63,8 +63,25 @@ fn a_column_whose_values_drift_gets_one_dictionary_after_another() {
 }
 
 #[test]
+fn prose_takes_tokens_and_is_smaller_than_with_fsst() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let mut word = move || {
+        let bits = rng.random_range(1..12);
+        let rank = rng.random_range(0..1 << bits);
+        letters(rank, 3 + rank as usize % 6) + if rank % 50 == 0 { "é " } else { " " }
+    };
+    let rows = numbered_text(40_000, |_| (0..20).map(|_| word()).collect());
+    let encodings = Encodings { zstd_text: false, ..Encodings::default() };
+    let files = [write_with(&NUMBERED_TEXT, &rows, encodings).0];
+    let without = write_with(&NUMBERED_TEXT, &rows, Encodings { token_text: false, ..encodings }).0;
+    assert!(5 * files[0].summary.bytes < 4 * without.summary.bytes);
+    assert_eq!(one_row(34_567).rows(&files).unwrap(), rows[34_567..=34_567]);
+    assert!(Query::of(&NUMBERED_TEXT).rows(&files).unwrap() == rows);
+}
+
+#[test]
 fn unique_strings_with_long_common_parts_take_zstd() {
-    let rows = numbered_text(20_000, |row| format!("{}{row}", letters(row as u64 % 30, 200)));
+    let rows = numbered_text(20_000, |row| format!("{}{row}", letters(row as u64 / 30, 200)));
     let file = write(&NUMBERED_TEXT, &rows).0;
     let without = write_with(&NUMBERED_TEXT, &rows, Encodings { zstd_text: false, ..Encodings::default() }).0;
     assert!(3 * file.summary.bytes < without.summary.bytes);
