@@ -13,6 +13,8 @@ base and a common factor, or stored as runs. Text is a code into one dictionary 
 else is planes of integers. Any row can be decoded without its neighbours (text: without the other frames).
 `crates/columnar/src/lib.rs` has the layout.
 
+[text-storage.md](text-storage.md) has what was added later: Bloom filters, larger dictionaries, two more codecs for text, and decimal floats.
+
 ## Against Parquet
 
 Commit `9c26101` has both sides, and `2795b6b` removes Parquet's. At the first:

@@ -122,22 +122,37 @@ impl DictionaryBuilder {
         codes
     }
 
+    /// Finding a string takes three dependent cache misses. So all the rows first guess their codes from the hash table
+    /// alone and then check their guesses, which lets the misses of different rows overlap.
     fn codes_of(&mut self, array: &dyn Array, limits: DictionaryLimits) -> Result<Vec<i64>, Refusal> {
         let strings = Strings::of(array);
-        let nulls = array.nulls();
+        let rows: Vec<usize> = match array.nulls() {
+            Some(nulls) => nulls.valid_indices().collect(),
+            None => (0..array.len()).collect(),
+        };
+        let hashes: Vec<u64> = rows.iter().map(|&row| self.hasher.hash_one(strings.get(row))).collect();
+        let guess = |&hash: &u64| self.codes.find(hash, |_| true).copied();
+        let guesses: Vec<Option<u16>> = hashes.iter().map(guess).collect();
+        let known = self.strings();
+        let check = |(&row, guess): (&usize, Option<u16>)| {
+            guess.filter(|&code| are_equal(known.get(code.into()), strings.get(row)))
+        };
+        let checked: Vec<Option<u16>> = rows.iter().zip(guesses).map(check).collect();
         let mut codes = vec![0; array.len()];
-        for row in (0..array.len()).filter(|&row| nulls.is_none_or(|nulls| nulls.is_valid(row))) {
-            let string = strings.get(row);
-            let hash = self.hasher.hash_one(string);
-            codes[row] = match self.codes.find(hash, |&code| self.strings().get(code.into()) == string) {
-                Some(&code) => code.into(),
-                None if self.entries() < limits.entries && self.bytes.len() + string.len() <= limits.bytes => {
-                    self.insert(hash, string).into()
-                }
-                None => return Err(Refusal::Full),
-            };
+        for ((&row, hash), code) in rows.iter().zip(hashes).zip(checked) {
+            codes[row] = code.map_or_else(|| self.find_or_insert(hash, strings.get(row), limits), Ok)?.into();
         }
         Ok(codes)
+    }
+
+    fn find_or_insert(&mut self, hash: u64, string: &[u8], limits: DictionaryLimits) -> Result<u16, Refusal> {
+        match self.codes.find(hash, |&code| are_equal(self.strings().get(code.into()), string)) {
+            Some(&code) => Ok(code),
+            None if self.entries() < limits.entries && self.bytes.len() + string.len() <= limits.bytes => {
+                Ok(self.insert(hash, string))
+            }
+            None => Err(Refusal::Full),
+        }
     }
 
     /// Judges the block that was just given `codes`. Either a third of its values were repeats, or its few repeats
@@ -193,6 +208,18 @@ impl DictionaryBuilder {
         let pages = (0..entries).step_by(page_entries).map(page).collect();
         DictionaryPages { entries, string_bytes: self.bytes.len(), page_entries, pages }
     }
+}
+
+/// `==` without the call to `memcmp`, which costs more than comparing a short string does.
+#[inline]
+fn are_equal(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len()
+        && match a.len() {
+            ..4 => a.iter().zip(b).all(|(a, b)| a == b),
+            4..=8 => (a.first_chunk::<4>() == b.first_chunk()) & (a.last_chunk::<4>() == b.last_chunk()),
+            9..=16 => (a.first_chunk::<8>() == b.first_chunk()) & (a.last_chunk::<8>() == b.last_chunk()),
+            _ => a == b,
+        }
 }
 
 /// A paged dictionary that is encoded, but not yet in a file.
