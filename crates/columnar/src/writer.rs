@@ -151,7 +151,7 @@ impl<W: Write> FileWriter<W> {
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
             summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
-            text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout()),
+            text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout(), encodings),
             blocks: Vec::new(),
             group: Vec::new(),
             string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),

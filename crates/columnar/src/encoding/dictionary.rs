@@ -1,18 +1,20 @@
-//! Dictionaries of a text column's distinct strings.
+//! Dictionaries of a column's distinct strings.
 //!
 //! A small one is kept in the file's footer. A large one is *paged*: it is stored among the row groups in compressed
 //! pages, so that it takes memory only while it is scanned, and fetching a few rows reads only their pages. When a
-//! paged dictionary is full, the column begins another.
+//! paged dictionary is full, the column begins another. Those of bytes, such as UUIDs, are always paged.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, StringArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::Utf8Type;
+use arrow::datatypes::{BinaryType, Utf8Type};
 use hashbrown::HashTable;
-use model::Result;
+use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::strings::{from_parts, offsets_of};
+use model::{Layout, Result};
 
 use super::frames::{self, Codec, Tables};
 use super::{EncodingContext, SLACK, ill_formed};
@@ -26,6 +28,8 @@ const MOST_PAGED_BYTES: usize = 2 << 20;
 /// What a page holds on average, before it is compressed.
 const PAGE_BYTES: usize = 32 << 10;
 const FORCED_PAGE_ENTRIES: usize = 5;
+/// No block of codes stands for more than this, since a block ends with the value that takes it past its own limit.
+const MOST_BLOCK_BYTES: usize = crate::writer::LARGE_BLOCK_BYTES + MOST_PAGED_BYTES;
 /// Fewer repeats than this in a block say nothing about the number of distinct values.
 const LEAST_REPEATS: usize = 4;
 
@@ -266,14 +270,14 @@ impl PagedDictionary {
         self.string_bytes as usize + 4 * self.entries as usize
     }
 
-    pub fn load(&self, file: &dyn FileBytes) -> Result<DictionaryValues> {
+    pub fn load(&self, file: &dyn FileBytes, layout: Layout) -> Result<Entries> {
         let mut values = Values::with_capacity(self.entries as usize, self.string_bytes as usize);
         (0..self.pages.len()).try_for_each(|page| self.read_page(file, page, None, &mut values))?;
-        values.finish()
+        values.finish(layout)
     }
 
-    /// Reads only the pages that these codes need, and returns a dictionary of just their strings.
-    fn fetch(&self, file: &dyn FileBytes, codes: &UInt32Array) -> Result<ArrayRef> {
+    /// Reads only the pages that these codes need, and returns their strings.
+    fn fetch(&self, file: &dyn FileBytes, layout: Layout, codes: &UInt32Array) -> Result<ArrayRef> {
         let mut wanted: Vec<u32> = codes.iter().flatten().collect();
         wanted.sort_unstable();
         wanted.dedup();
@@ -286,7 +290,7 @@ impl PagedDictionary {
             self.read_page(file, (in_page[0] / self.page_entries) as usize, Some(&positions), &mut values)?;
         }
         let keys = codes.values().iter().map(|code| wanted.binary_search(code).unwrap_or(0) as u32).collect();
-        Ok(TextDictionary::new(UInt32Array::new(keys, codes.nulls().cloned()), &values.finish()?)?.into_array())
+        values.finish(layout)?.look_up(&UInt32Array::new(keys, codes.nulls().cloned()))
     }
 
     fn read_page(&self, file: &dyn FileBytes, page: usize, positions: Option<&[u32]>, out: &mut Values) -> Result<()> {
@@ -318,27 +322,57 @@ impl Values {
         self.bytes.extend_from_slice(bytes);
     }
 
-    fn finish(self) -> Result<DictionaryValues> {
+    fn finish(self, layout: Layout) -> Result<Entries> {
         let offsets = offsets_of(&self.lengths).ok_or_else(ill_formed)?;
-        let strings = from_parts::<Utf8Type>(offsets, self.bytes.into(), None).ok_or_else(ill_formed)?;
-        Ok(DictionaryValues::new(&strings))
+        let entries = match layout {
+            Layout::Text => from_parts::<Utf8Type>(offsets, self.bytes.into(), None)
+                .map(|strings| Entries::Text(DictionaryValues::new(&strings))),
+            _ => from_parts::<BinaryType>(offsets, self.bytes.into(), None).map(|all| Entries::Bytes(Arc::new(all))),
+        };
+        entries.ok_or_else(ill_formed)
     }
+}
+
+/// Some or all of a paged dictionary, in memory.
+pub(crate) enum Entries {
+    Text(DictionaryValues),
+    Bytes(ArrayRef),
+}
+
+impl Entries {
+    fn look_up(&self, codes: &UInt32Array) -> Result<ArrayRef> {
+        let values = match self {
+            Entries::Text(values) => return as_dictionary(codes, values),
+            Entries::Bytes(values) => values,
+        };
+        // Operators take only text as a dictionary, so bytes are spelled out here.
+        let strings = Strings::of(values);
+        let length = |code: u32| ((code as usize) < strings.rows()).then(|| strings.get(code as usize).len());
+        let bytes: Option<usize> = codes.iter().flatten().map(length).sum();
+        bytes.filter(|&bytes| bytes <= MOST_BLOCK_BYTES).ok_or_else(ill_formed)?;
+        take(values, codes)
+    }
+}
+
+fn as_dictionary(codes: &UInt32Array, values: &DictionaryValues) -> Result<ArrayRef> {
+    TextDictionary::new(codes.clone(), values).map(TextDictionary::into_array).map_err(|_| ill_formed())
 }
 
 /// The dictionary of a block that is being decoded.
 #[derive(Clone, Copy)]
 pub(crate) enum Dictionary<'a> {
-    Loaded(&'a DictionaryValues),
+    InFooter(&'a DictionaryValues),
+    Loaded(&'a Entries),
     Paged(&'a PagedDictionary, &'a dyn FileBytes),
 }
 
 impl Dictionary<'_> {
-    pub(super) fn look_up(self, codes: &UInt32Array) -> Result<ArrayRef> {
+    pub(super) fn look_up(self, layout: Layout, codes: &UInt32Array) -> Result<ArrayRef> {
         match self {
-            Dictionary::Loaded(values) => {
-                TextDictionary::new(codes.clone(), values).map(TextDictionary::into_array).map_err(|_| ill_formed())
-            }
-            Dictionary::Paged(dictionary, file) => dictionary.fetch(file, codes),
+            Dictionary::InFooter(values) if layout == Layout::Text => as_dictionary(codes, values),
+            Dictionary::InFooter(_) => Err(ill_formed()),
+            Dictionary::Loaded(entries) => entries.look_up(codes),
+            Dictionary::Paged(dictionary, file) => dictionary.fetch(file, layout, codes),
         }
     }
 }

@@ -24,7 +24,7 @@ use arrow::datatypes::*;
 use model::version::{self, FormatVersion};
 use model::{Layout, Numeric, Result, SqlError};
 
-pub(crate) use dictionary::{Dictionary, PagedDictionary};
+pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
 pub(crate) use frames::{Tables, Zstd};
 use model::bits;
 pub(crate) use model::bits::SLACK;
@@ -197,7 +197,7 @@ impl EncodedBlock<'_> {
     pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
         let array = self.decode_if_well_formed(positions).ok_or_else(ill_formed)?;
         match array.as_primitive_opt::<UInt32Type>() {
-            Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(codes),
+            Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(self.layout, codes),
             None => Ok(array),
         }
     }

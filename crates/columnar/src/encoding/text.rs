@@ -49,6 +49,7 @@ pub(crate) struct EncodingContext {
 /// What one column's blocks share while a file is written.
 pub(crate) struct TextEncoder {
     budget: usize,
+    layout: Layout,
     /// `None` from the first block that no dictionary suits. Earlier blocks keep their codes.
     dictionary: Option<DictionaryBuilder>,
     /// The column's last dictionary, if it is small enough for the footer.
@@ -88,10 +89,12 @@ enum Choice {
 
 impl TextEncoder {
     /// It keeps about `budget` bytes between blocks, besides its share of [`EncodingContext::dictionary_room`].
-    pub fn new(budget: usize, layout: Layout) -> Self {
+    pub fn new(budget: usize, layout: Layout, encodings: Encodings) -> Self {
         Self {
             budget,
-            dictionary: (layout == Layout::Text).then(DictionaryBuilder::default),
+            layout,
+            dictionary: (layout == Layout::Text || layout == Layout::Bytes && encodings.paged_dictionaries)
+                .then(DictionaryBuilder::default),
             small_dictionary: None,
             finished: None,
             symbols: None,
@@ -125,7 +128,7 @@ impl TextEncoder {
     pub fn close_dictionary(&mut self, context: &mut EncodingContext) {
         let Some(dictionary) = self.dictionary.take().filter(|dictionary| !dictionary.is_empty()) else { return };
         let is_paged = context.encodings.paged_dictionaries
-            && (context.encodings.is_forced || !dictionary.fits(self.footer_limits()));
+            && (context.encodings.is_forced || self.layout == Layout::Bytes || !dictionary.fits(self.footer_limits()));
         if is_paged {
             self.finished = Some(dictionary.into_pages(context));
         } else {
@@ -273,7 +276,7 @@ pub(super) fn decode(
 ) -> Option<ArrayRef> {
     if let [CODES, codes @ ..] = *input {
         let codes = integers::decode::<u32>(&mut { codes }, block.rows, positions)?;
-        return (block.layout == Layout::Text).then(|| Arc::new(UInt32Array::new(codes.into(), nulls)) as ArrayRef);
+        return Some(Arc::new(UInt32Array::new(codes.into(), nulls)));
     }
     let (offsets, bytes) = frames::decode(input, block.rows, block.tables, positions)?;
     Some(match block.layout {
@@ -303,7 +306,7 @@ mod tests {
             rows: 2,
             zone,
             bytes: &bytes,
-            dictionary: Some(Dictionary::Loaded(&dictionary)),
+            dictionary: Some(Dictionary::InFooter(&dictionary)),
             tables: Default::default(),
         };
         let is_accepted = block.decode(None).is_ok();

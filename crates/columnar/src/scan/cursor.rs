@@ -324,10 +324,10 @@ impl Place<'_> {
                 if let Some(Dictionary::Paged(dictionary, bytes)) = block.dictionary.filter(|_| block.zone.has_values())
                 {
                     let rows = positions.map_or(block.rows, <[u32]>::len);
-                    let demand = Demand { column, file: *file, bytes, dictionary, rows };
+                    let demand = Demand { column, file: *file, bytes, dictionary, layout: block.layout, rows };
                     self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;
                     if let Some(loaded) = &state.dictionary {
-                        block.dictionary = Some(Dictionary::Loaded(&loaded.values));
+                        block.dictionary = Some(Dictionary::Loaded(&loaded.entries));
                     }
                 }
                 block.decode(positions)?

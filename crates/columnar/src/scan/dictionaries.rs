@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use memory::{Account, Reservation};
-use model::Result;
-use model::dictionary::DictionaryValues;
+use model::{Layout, Result};
 use parking_lot::Mutex;
 
 use crate::FileBytes;
-use crate::encoding::PagedDictionary;
+use crate::encoding::{Entries, PagedDictionary};
 
 /// What a scan's dictionaries may take even when the broker has nothing to lend.
 const LEAST_BYTES: usize = 1 << 20;
@@ -35,7 +34,7 @@ struct Slot {
 
 pub(super) struct LoadedDictionary {
     id: DictionaryId,
-    pub values: DictionaryValues,
+    pub entries: Entries,
     reservation: Reservation,
     scan_bytes: Arc<AtomicUsize>,
 }
@@ -52,6 +51,7 @@ pub(super) struct Demand<'a> {
     pub file: usize,
     pub bytes: &'a dyn FileBytes,
     pub dictionary: &'a PagedDictionary,
+    pub layout: Layout,
     pub rows: usize,
 }
 
@@ -88,9 +88,9 @@ impl Dictionaries {
         } else if !reservation.try_resize(bytes) {
             return Ok(None);
         }
-        let values = demand.dictionary.load(demand.bytes)?;
+        let entries = demand.dictionary.load(demand.bytes, demand.layout)?;
         self.held_bytes.fetch_add(reservation.size(), Relaxed);
-        Ok(Some(Arc::new(LoadedDictionary { id, values, reservation, scan_bytes: self.held_bytes.clone() })))
+        Ok(Some(Arc::new(LoadedDictionary { id, entries, reservation, scan_bytes: self.held_bytes.clone() })))
     }
 
     /// Lets go of every dictionary that no cursor is using.

@@ -105,7 +105,7 @@ impl BlockReader {
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
             dictionary: match index.paged_dictionary(block) {
                 Some(dictionary) => Some(Dictionary::Paged(dictionary, &*file.bytes)),
-                None => index.dictionary.as_ref().map(Dictionary::Loaded),
+                None => index.dictionary.as_ref().map(Dictionary::InFooter),
             },
             tables: Tables { symbols: index.symbols.as_ref(), tokens: self.tokens.as_ref().map(|(_, tokens)| tokens) },
         })

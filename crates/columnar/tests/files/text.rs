@@ -50,6 +50,15 @@ fn twenty_thousand_repeated_values_are_stored_once_and_one_row_reads_one_page_of
 }
 
 #[test]
+fn repeated_uuids_are_stored_once() {
+    let uuid = |row: u64| Value::Bytes(letters(row * 7919 % 500, 16).into_bytes());
+    let rows: Vec<Row> = (0..50_000).map(|row| vec![if row % 9 == 0 { Value::Null } else { uuid(row) }]).collect();
+    let files = [write(&[Type::Uuid], &rows).0];
+    assert!(files[0].summary.bytes < 2 * 50_000);
+    assert!(Query::of(&[Type::Uuid]).rows(&files).unwrap() == rows);
+}
+
+#[test]
 fn a_column_whose_values_drift_gets_one_dictionary_after_another() {
     let rng = &mut StdRng::seed_from_u64(2);
     let rows = numbered_text(120_000, |row| letters(row as u64 / 5 + rng.random_range(0..100), 250));
