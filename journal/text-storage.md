@@ -64,7 +64,7 @@ Floats that are decimals are stored as whole numbers, which took `wide`'s from 1
 
 | `wide`'s `parcel_event`, MB | Before | After | zstd Parquet, a file for each segment | zstd Parquet, one file |
 | --- | --- | --- | --- | --- |
-| Text | about 900 | 650 | 540 | 449 |
+| Text | about 910 | 650 | 540 | 449 |
 | All, with 29 of Bloom filters | 1,106 | 818 | 710 | 598 |
 
 Text is 1.20 times Parquet of the same rows, and **1.45 times one Parquet file, which misses the target of 1.3**. A parcel's six events share their long strings and lie together
@@ -73,7 +73,7 @@ in one file, but are spread over the segments here. The text before was not meas
 ## What it costs, and what was not done
 
 - Loading `wide` by COPY takes the same processor time as before (53.1 s and 53.1), not less, and a segment's peak rose from 53 MB to 64.
-  Most of that time is outside the writer, in waking threads for small batches.
+  Much of that time is outside the writer, in parsing and in waking threads.
 - Loading `scattered` takes 7% more (26.7 s to 28.5). It was 25% more until the dictionary's cache misses were made to overlap. The Bloom filters, which we suspected, were 1%.
 - Decoding every column of every row is slower: `newest_events` went from 4,216 to 5,306 ms. Several vocabularies of 68 KB probably do not stay in the cache together.
 - zstd's decoder was first made anew for each block. That was as dear as using it, apparently for asking the processor about its features, which a virtual machine traps.
