@@ -72,8 +72,10 @@ in one file, but are spread over the segments here. The text before was not meas
 
 ## What it costs, and what was not done
 
-- Loading `wide` by COPY takes the same processor time as before (53.1 s and 53.1), not less, and a segment's peak rose from 53 MB to 64.
+- Loading `wide` by COPY takes the same processor time as before (53 s; one run of the new build took 58), not less, and a segment's peak rose from 53 MB to 64.
   Much of that time is outside the writer, in parsing and in waking threads.
+- Under 40 clients, `wide` without its four heaviest queries gave 89,500 and 82,000 checked queries an hour, against 81,600 and 82,500: no gain is claimed, since
+  its time goes to regular expressions. The largest peak of a process rose from 125 MB to 151.
 - Loading `scattered` takes 7% more (26.7 s to 28.5). It was 25% more until the dictionary's cache misses were made to overlap. The Bloom filters, which we suspected, were 1%.
 - Decoding every column of every row is slower: `newest_events` went from 4,216 to 5,306 ms. Several vocabularies of 68 KB probably do not stay in the cache together.
 - zstd's decoder was first made anew for each block. That was as dear as using it, apparently for asking the processor about its features, which a virtual machine traps.

@@ -50,7 +50,7 @@ pub struct KeyFilter {
     members: Members,
     /// Every order key, ascending, if there are few.
     listed: Option<Vec<i64>>,
-    /// The hash of every key, if the keys are a few strings.
+    /// The hash of every key, if the keys are a few strings. It is not kept up once `members` is `Any`.
     listed_hashes: Option<Vec<i64>>,
 }
 
@@ -107,12 +107,8 @@ impl KeyFilterBuilder {
     pub fn insert(&mut self, keys: &dyn Array) {
         let ordered = without_nulls(order_keys(keys), keys);
         self.filter.widen(bounds(&ordered), Some(&ordered));
-        if matches!(self.filter.members, Members::Any) {
-            self.filter.listed_hashes = None;
-        } else {
-            let members = if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered };
-            extend_list(&mut self.filter.listed_hashes, Some(&members));
-            self.wait(&members);
+        if !matches!(self.filter.members, Members::Any) {
+            self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
         }
     }
 
@@ -145,6 +141,7 @@ impl KeyFilterBuilder {
     }
 
     fn wait(&mut self, members: &[i64]) {
+        extend_list(&mut self.filter.listed_hashes, Some(members));
         self.waiting.extend_from_slice(members);
         if self.waiting.len() > self.filter.max_words / 4 {
             self.filter.add(&self.waiting, None);
@@ -265,7 +262,11 @@ impl KeyFilter {
 
     /// What stands for each key in a file's Bloom filters, if the keys are few.
     pub(crate) fn listed_members(&self) -> Option<&[i64]> {
-        if self.hashed { self.listed_hashes.as_deref() } else { self.listed.as_deref() }
+        match self.members {
+            _ if !self.hashed => self.listed.as_deref(),
+            Members::Any => None,
+            _ => self.listed_hashes.as_deref(),
+        }
     }
 
     /// Whether a test is one look-up in a bitmap, or less.

@@ -1,8 +1,9 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
 //! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
-//! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
-//! the other columns only at the rows that pass. Or else each cursor reads one of the [`ranges`] of a column.
+//! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes the
+//! columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each
+//! cursor reads one of the [`ranges`] of a column.
 
 mod cursor;
 mod dictionaries;
