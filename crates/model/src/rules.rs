@@ -56,6 +56,8 @@ pub enum Rule {
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
+    /// Computes several sums of one integer plus a constant from that integer's sum and count.
+    SumOffsetFactoring,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
@@ -78,12 +80,16 @@ pub enum Rule {
     CtePredicatePushdown,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
+    /// Turns INTERSECT or EXCEPT of stored columns into a semi join or an anti join.
+    SetOperationToJoin,
     /// Turns a left join that keeps only unmatched rows into an anti join.
     LeftJoinToAntiJoin,
     /// Replaces what can have no rows by an empty relation.
     EmptyPropagation,
     /// Moves a limit below projections.
     LimitPushdown,
+    /// Computes an expression of text only for the rows that a top-N keeps.
+    ProjectionAfterLimit,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
@@ -134,12 +140,18 @@ pub enum Rule {
     ParallelSeries,
     /// Aggregates each segment's rows before they move.
     PartialAggregation,
+    /// Redistributes a grouping by those of its keys that a later grouping, window or join also needs.
+    GroupingSubsetMotion,
+    /// Moves the rows of many small groups once, and computes all their DISTINCT counts and sums in one operator.
+    SingleStageDistinct,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
+    /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
+    LateMaterialization,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
@@ -154,6 +166,10 @@ pub enum Rule {
     ZoneMapPruning,
     /// Skips the blocks whose Bloom filters lack the few values that a scan looks for.
     BloomFilterPruning,
+    /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
+    TopNPruning,
+    /// Takes counts, minima and maxima from the zones of the files and blocks that know them.
+    MetadataAggregation,
     /// Tests all the bounds on an integer, date or timestamp column in one pass.
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.
@@ -182,8 +198,12 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Finds the values for DISTINCT counts and sums by hashing, in each partition that fits in memory.
+    HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
     PerfectHashGrouping,
+    /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
+    UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
     PartialAggregationBypass,
     /// Sorts rows by the bits of their keys instead of by comparing them.
@@ -192,6 +212,10 @@ pub enum Rule {
     StringPrefixSort,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
+    /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
+    NarrowMotionBuffers,
+    /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
+    DeferredMotionWakeups,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

@@ -188,7 +188,7 @@ impl Run {
                     BreakerKind::Window => window::window(node, &setup)?,
                     BreakerKind::Aggregate => aggregate::complete(node, &setup)?,
                 };
-                let workers = workers.into_iter().map(coalesce).collect();
+                let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
                 let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
