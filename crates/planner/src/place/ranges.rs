@@ -102,7 +102,11 @@ impl Planner<'_> {
     fn common_values(&self, key: &Expr, profile: &Profile) -> Option<(Column, Vec<Expr>)> {
         let column = key.as_column().filter(|column| equal_means_same(column.ty))?;
         let profile = profile.of(key);
-        let common = profile.values_above(self.cluster.hot_fraction()).collect_vec();
+        let mut common = profile.values_above(self.cluster.hot_fraction()).collect_vec();
+        if self.environment.options.exaggeration != 0 {
+            // Any values give the same answer, so tests take whichever are known.
+            common = profile.frequent.iter().take(2).map(|(value, _)| (value, 0.0)).collect();
+        }
         let suits = (1..=MOST_COMMON_VALUES).contains(&common.len())
             && common.iter().all(|(value, _)| !value.is_null())
             && common.iter().map(|(_, share)| share).sum::<f64>() <= MOST_COMMON_SHARE;
