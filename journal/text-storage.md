@@ -70,14 +70,21 @@ Floats that are decimals are stored as whole numbers, which took `wide`'s from 1
 Text is 1.20 times Parquet of the same rows, and **1.45 times one Parquet file, which misses the target of 1.3**. A parcel's six events share their long strings and lie together
 in one file, but are spread over the segments here. The text before was not measured by itself, and is the total less the other columns.
 
+Under 40 clients, with every answer checked and `first_and_last_words` left out, since it failed for memory on every build:
+
+| `wide`, queries an hour | Old forms | New forms | Largest peak, MB |
+| --- | --- | --- | --- |
+| Before carried columns were fetched last, without three more heavy queries | 81,600; 82,500 | 89,500; 82,000 | 125; 151 |
+| The same, with them | 20,300 | 17,400 | 200; 204 |
+| With carried columns fetched last, and the old forms by their switches | 102,700; 111,400; 117,000 | 126,500; 115,900; 123,700 | 115; 140 |
+
 ## What it costs, and what was not done
 
-- Loading `wide` by COPY takes the same processor time as before (53 s; one run of the new build took 58), not less, and a segment's peak rose from 53 MB to 64.
+- Loading `wide` by COPY takes the same processor time as before (53 s and 53 in one pair of runs, 62 and 64 in another), not less, and a segment's peak rose from 53 MB to 64.
   Much of that time is outside the writer, in parsing and in waking threads.
-- Under 40 clients, `wide` without its four heaviest queries gave 89,500 and 82,000 checked queries an hour, against 81,600 and 82,500: no gain is claimed, since
-  its time goes to regular expressions. The largest peak of a process rose from 125 MB to 151.
 - Loading `scattered` takes 7% more (26.7 s to 28.5). It was 25% more until the dictionary's cache misses were made to overlap. The Bloom filters, which we suspected, were 1%.
 - Decoding every column of every row is slower: `newest_events` went from 4,216 to 5,306 ms. Several vocabularies of 68 KB probably do not stay in the cache together.
+- Fetching a few whole rows reads larger blocks: once it fetched only its last rows, `newest_events` took 26 ms against 16, and `claims_export` 94 against 72.
 - zstd's decoder was first made anew for each block. That was as dear as using it, apparently for asking the processor about its features, which a virtual machine traps.
 - Nothing is tested on compressed text or packed integers without decoding them. In a deck of `scattered`, reading and checksums were 4% of the samples and unpacking 4 to 6%, and nothing here changed that.
 - Compaction does not restore a declared order. It carries concurrent deletes over by the rows' positions, so sorting needs a map from old positions to new.
