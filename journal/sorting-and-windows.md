@@ -56,7 +56,8 @@ numbered by a hash table, so that the first digit has room for the sort key. Tie
 Sort keys that nothing needs afterwards are not gathered. The sort fell from 11.2% of the query's processor time to 8.3%, and the gather from 6.4% to 3.9%.
 
 The aim was a third of the query's cost, and the sort could never give that. Putting rows into buckets takes 26%, reading them back about 6%, and the functions themselves 2%.
-So the planned `lag` over whole batches with boundary masks was not built.
+So the planned `lag` over whole batches with boundary masks was not built. Together with [cheaper buckets and motions](moving-rows.md), and with six clients
+in two alternating rounds, `dwell_time` fell from about 6.4 processor seconds to 4.3, and `rebate_threshold` from 2.7 to 2.2. Most of that is the buckets' gain.
 
 ## Sorting strings
 
