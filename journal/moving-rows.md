@@ -36,7 +36,8 @@ in the operators that did not change (scans, joins, aggregates, sorts, windows a
 | Narrow, 2 MiB | 62.1 | 3.13 | 86,000 | 1,134 |
 | Narrow, 4 MiB | 56.9 | 3.14 | 79,000 | 1,200 |
 
-Without the profiler, these changes took a deck from 67.8 s to 54.9. A deck of `reconciliation`, with 30 million rows, went from 223 s to 160.
+Without the profiler, these changes took a deck from 67.8 s to 54.9, and from 72.4 to 60.4 with other parameters. A deck of `reconciliation`,
+with 30 million rows, went from 223 s to 160, though its short queries' p95 rose from 2.2 s to 2.5. One of `kestrel` went from 42.5 and 42.3 to 36.0 and 37.7.
 
 Gathering strings was then 6% of `reconciliation`'s time. It was meant to copy a short string as a fixed 16 or 64 bytes, but the compiler had merged
 those cases into one call of `memcpy`. With one stride for each batch, and a dictionary's text hashed where it lies, it is 2.6%.
