@@ -46,6 +46,8 @@ QUERIES = {
     "uuid": "SELECT count(*), max(s) FROM (SELECT visitor, sum(millis) s FROM visit GROUP BY 1) g",
     "url": "SELECT count(*), max(n), sum(length(url)) FROM (SELECT url, count(*) n FROM visit GROUP BY 1) g",
     "distinct_rows": "SELECT count(*), sum(length(url) + length(agent)) FROM (SELECT DISTINCT visitor, url, agent, millis FROM visit) g",
+    "distinct_texts": f"""SELECT count(*) FROM (SELECT DISTINCT {', '.join(f"substr(url, {48 + n}, 12)" for n in range(20))}
+        FROM visit WHERE millis < 150) g""",
     "count_distinct": """SELECT count(*), sum(d), max(s), max(n) FROM
         (SELECT account, count(DISTINCT party) d, sum(amount) s, count(*) n FROM posting GROUP BY 1) g""",
     "three_distinct": """SELECT count(*), sum(p), sum(d), sum(c), max(s) FROM (SELECT account, count(DISTINCT party) p,
@@ -61,6 +63,8 @@ QUERIES = {
         EXCEPT SELECT document FROM posting WHERE branch >= 200) g""",
     "many_aggregates": """SELECT count(*), max(a), max(b), max(c), max(d), max(e), max(f), max(g), max(h) FROM (SELECT party, count(*) a,
         sum(amount) b, min(amount) c, max(amount) d, min(day) e, max(day) f, sum(branch) g, max(document) h FROM posting GROUP BY 1) g""",
+    "fewer_groups": """SELECT count(*), max(a), max(b), max(c), max(d), max(e), max(f) FROM (SELECT party % 30000, count(*) a,
+        sum(amount) b, min(amount) c, max(amount) d, min(day) e, sum(branch) f FROM posting GROUP BY 1) g""",
     "ninety_sums": f"SELECT {', '.join(f'sum(branch + {k})' for k in range(90))} FROM posting",
 }
 

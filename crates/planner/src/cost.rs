@@ -134,7 +134,7 @@ pub fn runtime_filter(rows: f64) -> f64 {
 pub fn aggregate(input: Volume, groups: Volume) -> f64 {
     let bytes = groups.table_bytes();
     let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();
-    // Each aggregate's states are an array of their own, so a wider group is more misses.
+    // A wider group takes more cache lines, and each of its aggregates visits them in turn.
     let misses = (1.0 + groups.width / 24.0).min(4.0);
     input.rows * (2.0 + 0.15 * input.width + misses * cache_miss(bytes)) + groups.rows * 10.0 + hold(bytes) + spill
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use model::{Batch, Result};
 
 use super::Aggregation;
-use super::partial::Partial;
+use super::partial::{Destination, Partial};
 use super::table::Table;
 use crate::operator::{Breaker, InParts, Reader, Setup, Transform, Writer};
 use crate::rowset::block::no_rows;
@@ -43,7 +43,7 @@ impl Hashed {
 
     fn new_writer(&self) -> Result<HashedWriter> {
         Ok(HashedWriter {
-            partial: Partial::new(self.aggregation.clone(), &self.setup)?,
+            partial: Partial::new(self.aggregation.clone(), Destination::Buckets, &self.setup)?,
             distributor: self.buckets.distributor(),
         })
     }

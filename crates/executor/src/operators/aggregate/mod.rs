@@ -41,7 +41,7 @@ use self::fold::Signature;
 pub(crate) use self::groups::Groups;
 use self::hashed::{Hashed, HashedParts};
 pub(crate) use self::holistic::Concatenation;
-use self::partial::Partial;
+use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
@@ -53,7 +53,10 @@ use crate::rowset::projection::Projection;
 /// One worker's partial aggregation.
 pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
     let aggregation = Arc::new(Aggregation::new(node, setup)?);
-    Ok(Box::new(PartialNode { outputs: aggregation.outputs.clone(), partial: Partial::new(aggregation, setup)? }))
+    Ok(Box::new(PartialNode {
+        outputs: aggregation.outputs.clone(),
+        partial: Partial::new(aggregation, Destination::Downstream, setup)?,
+    }))
 }
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {

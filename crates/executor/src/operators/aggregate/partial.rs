@@ -3,7 +3,8 @@
 //! The table starts small enough to stay in cache. How often rows find a group that it already has tells how many
 //! groups there are in all. It grows only if they will fit, and if enough rows are still to come to fill them several
 //! times; otherwise it is emptied downstream, and starts again. If even that hardly reduced the rows, they bypass
-//! the table for a while, and then it is tried again, because input changes as a scan goes on.
+//! the table for a while, and then it is tried again, because input changes as a scan goes on. Each failure in a row
+//! doubles that while.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,13 +20,28 @@ const CACHED_GROUPS: usize = 16 << 10;
 /// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
 const MOST_GROUPS: usize = 512 << 10;
 const LEAST_ROWS_PER_GROUP: usize = 3;
-/// After a table that did not reduce, this many times its rows bypass it.
-const BYPASS_FACTOR: usize = 16;
+/// A table with more groups than this costs more for each row than the buckets do. In front of them it grows further only
+/// for groups with that many rows each, whose spilling would take much of the disk.
+const NEARLY_CACHED_GROUPS: usize = 64 << 10;
+const LEAST_ROWS_PER_UNCACHED_GROUP: usize = 128;
+/// After a table that did not reduce, at least and at most this many times its rows bypass it.
+const LEAST_BYPASS_FACTOR: usize = 16;
+const MOST_BYPASS_FACTOR: usize = 128;
+
+/// Where the groups of a partial aggregation go, which decides what it saves by removing a row.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Destination {
+    /// A motion or a join, and after that another aggregation.
+    Downstream,
+    /// The buckets of the same operator.
+    Buckets,
+}
 
 /// Its output has the keys and then every aggregate.
 pub struct Partial {
     aggregation: Arc<Aggregation>,
     table: Table,
+    destination: Destination,
     sharers: usize,
     rules: Rules,
     /// Rows whose arguments have not been computed yet, the last first; and rows whose arguments have.
@@ -35,10 +51,11 @@ pub struct Partial {
     rows_seen: usize,
     rows_in_table: usize,
     rows_to_bypass: usize,
+    bypass_factor: usize,
 }
 
 impl Partial {
-    pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
+    pub fn new(aggregation: Arc<Aggregation>, destination: Destination, setup: &Setup) -> Result<Self> {
         let table = Table::new(&aggregation.spec, setup)?;
         let input = VecDeque::new();
         let output = VecDeque::new();
@@ -46,6 +63,7 @@ impl Partial {
         Ok(Self {
             aggregation,
             table,
+            destination,
             sharers,
             rules: setup.context.rules.clone(),
             unprojected: Vec::new(),
@@ -54,6 +72,7 @@ impl Partial {
             rows_seen: 0,
             rows_in_table: 0,
             rows_to_bypass: 0,
+            bypass_factor: LEAST_BYPASS_FACTOR,
         })
     }
 
@@ -67,15 +86,21 @@ impl Partial {
         let before = self.table.groups();
         self.table.update(batch)?;
         self.rows_in_table += batch.rows();
-        // A few common keys are among the first groups, and say nothing of how many there are in all.
+        // Common keys are among the first groups, and clustered keys repeat among the last. Neither says how many there
+        // are in all, or that a larger table would find more.
+        let typical = before / 2..before - before / 8;
         let is_stale = before >= CACHED_GROUPS
-            && self.table.rows_in(before / 2..before) * self.groups_worth_holding() < batch.rows() * (before / 2);
+            && self.table.rows_in(typical.clone()) * self.groups_worth_holding() < batch.rows() * typical.len();
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache, or that copies strings, costs about as much as moving a row does.
-            let least_saving = if is_stale && !self.aggregation.spec.keys.contains(&Layout::Text) { 4 } else { 2 };
+            let is_cheap = is_stale && !self.aggregation.spec.keys.contains(&Layout::Text);
+            let least_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
             if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
-                self.rows_to_bypass = BYPASS_FACTOR * rows;
+                self.rows_to_bypass = self.bypass_factor * rows;
+                self.bypass_factor = (2 * self.bypass_factor).min(MOST_BYPASS_FACTOR);
+            } else {
+                self.bypass_factor = LEAST_BYPASS_FACTOR;
             }
             self.output = self.table.drain()?;
         }
@@ -85,8 +110,12 @@ impl Partial {
     fn groups_worth_holding(&self) -> usize {
         // If the estimate has been passed, there may well be as many again.
         let rows_to_come = self.aggregation.expected_rows.saturating_sub(self.rows_seen).max(self.rows_seen);
-        let worth_it = (self.rows_in_table + rows_to_come) / LEAST_ROWS_PER_GROUP;
-        worth_it.min(self.table.groups_that_would_fit(self.sharers)).min(MOST_GROUPS)
+        let rows = self.rows_in_table + rows_to_come;
+        let most = match self.destination {
+            Destination::Downstream => MOST_GROUPS,
+            Destination::Buckets => (rows / LEAST_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MOST_GROUPS),
+        };
+        (rows / LEAST_ROWS_PER_GROUP).min(self.table.groups_that_would_fit(self.sharers)).min(most)
     }
 }
 
