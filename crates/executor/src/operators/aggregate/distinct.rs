@@ -15,7 +15,6 @@ use arrow::buffer::BooleanBuffer;
 use expr::{Aggregate, AggregateFunction};
 use memory::Reservation;
 use model::batch::{concat, flat_bytes};
-use model::copying::positions_of;
 use model::{Batch, Result};
 
 use super::Aggregation;
@@ -23,15 +22,17 @@ use super::accumulator::{Accumulators, GroupIds};
 use super::key_rows::Comparable;
 use super::table::{AggregateSpec, Call, LEAST_TABLE_BYTES, Table};
 use crate::operator::Setup;
-use crate::rowset::key::{hash_into, nulls_of};
-use crate::rowset::{may_hold, mix};
+use crate::rowset::key::hash_into;
+use crate::rowset::{may_hold, mix, prefetch};
 
 /// More rows than this would make the last step too long for one call.
 const MOST_ROWS: usize = 512 << 10;
-/// A row's group and hash, and its places in the slots and lists of a set.
-const SCRATCH_BYTES: usize = 40;
+/// A row's group, hash and slots in a set.
+const SCRATCH_BYTES: usize = 28;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
+const LOOKAHEAD: usize = 16;
+const VACANT: u32 = u32::MAX;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
@@ -153,46 +154,29 @@ impl DistinctTable {
 }
 
 /// Which rows are the first of their group to have their value. No NULL is.
-///
-/// Probing would mispredict a branch for most rows, so this goes in rounds instead. Each slot is won by the first row that
-/// hashes to it. A row that equals the winner of its slot is a duplicate, and the other losers go on to the next round.
-/// Equal rows always share a slot, so they are settled in the same round, and the first of them is the one that wins.
 fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> Result<BooleanBuffer> {
     let mut hashes: Vec<u64> = ids.iter().map(|&id| mix(id.into())).collect();
     hash_into(values, &mut hashes)?;
-    let mut unsettled =
-        nulls_of(values).map_or_else(|| (0..ids.len() as u32).collect(), |nulls| positions_of(nulls.inner()));
     let values = Comparable::new(values);
-    let mut is_first = vec![false; ids.len()];
-    let mut slots = Vec::new();
-    let mut losers = Vec::new();
-    for round in 0.. {
-        if unsettled.is_empty() {
-            break;
+    // A slot holds the number of a row.
+    let mut slots = vec![VACANT; (2 * ids.len()).next_power_of_two()];
+    let mask = slots.len() - 1;
+    Ok(BooleanBuffer::collect_bool(ids.len(), |row| {
+        if let Some(&later) = hashes.get(row + LOOKAHEAD) {
+            prefetch(&slots, later as usize & mask);
         }
-        slots.resize((2 * unsettled.len()).next_power_of_two(), 0);
-        let mask = slots.len() - 1;
-        let slot_of = |row: u32| mix(hashes[row as usize] ^ round) as usize & mask;
-        unsettled.iter().rev().for_each(|&row| slots[slot_of(row)] = row);
-
-        losers.resize(unsettled.len(), (0, 0));
-        let mut count = 0;
-        for &row in &unsettled {
-            let winner = slots[slot_of(row)];
-            is_first[row as usize] = winner == row;
-            losers[count] = (row, winner);
-            count += usize::from(winner != row);
+        if values.is_null(row) {
+            return false;
         }
-        losers.truncate(count);
-
-        let mut count = 0;
-        for &(row, winner) in &losers {
-            let is_duplicate =
-                (ids[row as usize] == ids[winner as usize]) & values.equals(row as usize, &values, winner as usize);
-            unsettled[count] = row;
-            count += usize::from(!is_duplicate);
+        let mut slot = hashes[row] as usize & mask;
+        while slots[slot] != VACANT {
+            let earlier = slots[slot] as usize;
+            if ids[earlier] == ids[row] && values.equals(earlier, &values, row) {
+                return false;
+            }
+            slot = (slot + 1) & mask;
         }
-        unsettled.truncate(count);
-    }
-    Ok(BooleanBuffer::from(&is_first[..]))
+        slots[slot] = row as u32;
+        true
+    }))
 }

@@ -206,7 +206,7 @@ impl Comparable {
     }
 
     #[inline(always)]
-    fn is_null(&self, row: usize) -> bool {
+    pub fn is_null(&self, row: usize) -> bool {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
     }
 

@@ -25,10 +25,6 @@ pub const LEAST_TABLE_BYTES: usize = 384 << 10;
 /// Text offsets have 31 bits, and a table this large has long since left the cache.
 const MOST_TABLE_BYTES: usize = 256 << 20;
 
-/// States beyond this size are updated so many rows at a time, so that the records which the first aggregate fetches are
-/// still in the cache for the last.
-const CACHE_BYTES: usize = 1 << 20;
-const UNCACHED_PIECE_ROWS: usize = 512;
 /// Keys are no longer coded after a table that had this many groups, and in some key a string for every few of them.
 const LEAST_UNCODED_GROUPS: usize = 256;
 const MOST_GROUPS_PER_STRING: usize = 4;
@@ -139,8 +135,6 @@ impl Table {
             self.calls.iter().any(|call| matches!(call.signature.result, Layout::Text | Layout::Bytes));
         let pieces = if copies_strings { block::pieces(batch, BATCH_BYTES) } else { vec![batch.clone()] };
         let most = (BATCH_BYTES / self.accumulators.bytes_per_group().max(1)).clamp(256, 2 * BATCH_ROWS);
-        let is_out_of_cache = self.calls.len() > 2 && self.groups() * self.accumulators.bytes_per_group() > CACHE_BYTES;
-        let most = if is_out_of_cache { most.min(UNCACHED_PIECE_ROWS) } else { most };
         let cut = |piece: Batch| {
             (0..piece.rows()).step_by(most).map(move |start| piece.slice(start, most.min(piece.rows() - start)))
         };
