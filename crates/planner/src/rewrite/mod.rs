@@ -19,6 +19,7 @@ use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine, expand_postponed, is_postponed};
+pub use outer_joins::full_to_left;
 pub use prune::prune;
 pub use pushdown::Pushdown;
 
