@@ -61,6 +61,11 @@ QUERIES = {
         INTERSECT SELECT reference FROM posting WHERE branch >= 200) g""",
     "small_except": """SELECT count(*) FROM (SELECT document FROM posting WHERE branch < 5
         EXCEPT SELECT document FROM posting WHERE branch >= 200) g""",
+    "few_except": "SELECT count(*) FROM (SELECT day, currency FROM posting EXCEPT SELECT day, currency FROM posting WHERE branch > 9) g",
+    "null_intersect": """SELECT count(*) FROM (SELECT party FROM posting WHERE branch < 250
+        INTERSECT SELECT party FROM posting WHERE branch >= 200) g""",
+    "repeated_except": """SELECT count(*) FROM (SELECT account FROM posting WHERE branch < 250
+        EXCEPT SELECT account FROM posting WHERE branch >= 400) g""",
     "many_aggregates": """SELECT count(*), max(a), max(b), max(c), max(d), max(e), max(f), max(g), max(h) FROM (SELECT party, count(*) a,
         sum(amount) b, min(amount) c, max(amount) d, min(day) e, max(day) f, sum(branch) g, max(document) h FROM posting GROUP BY 1) g""",
     "fewer_groups": """SELECT count(*), max(a), max(b), max(c), max(d), max(e), max(f) FROM (SELECT party % 30000, count(*) a,

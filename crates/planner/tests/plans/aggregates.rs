@@ -161,3 +161,59 @@ fn totals_of_a_few_whole_partitions_need_no_window() {
     assert!(!plan("service_id").contains("Window"));
     assert!(plan("consignee_id").contains("Window"));
 }
+
+#[test]
+fn several_distinct_counts_of_many_small_groups_move_their_rows_once() {
+    let sql = "SELECT consignee_id, count(DISTINCT lane_id), count(DISTINCT booked_date), sum(weight_kg) \
+               FROM shipment WHERE consignee_id IS NOT NULL GROUP BY 1";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Aggregate
+            Group Key: shipment.consignee_id
+            ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                  Hash Key: shipment.consignee_id
+                  ->  Scan on shipment
+                        Filter: shipment.consignee_id IS NOT NULL
+    ");
+}
+
+#[test]
+fn a_grouping_is_hashed_on_the_key_that_the_window_above_it_needs() {
+    let sql =
+        "SELECT rank() OVER (PARTITION BY lane_id ORDER BY count(*)) FROM shipment GROUP BY lane_id, consignee_id";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Window
+            Partition By: shipment.lane_id
+            Order By: count
+            ->  Aggregate
+                  Group Key: shipment.lane_id, shipment.consignee_id
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: shipment.lane_id
+                        ->  Partial Aggregate
+                              Group Key: shipment.lane_id, shipment.consignee_id
+                              ->  Scan on shipment
+    ");
+}
+
+#[test]
+fn except_builds_on_its_smaller_side_and_filters_the_larger() {
+    let sql = "SELECT tracking_no FROM shipment WHERE lane_id = 7 EXCEPT SELECT invoice_id FROM invoice_line";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Aggregate
+            Group Key: tracking_no
+            ->  Hash Right Anti Join
+                  Hash Cond: invoice_line.invoice_id = tracking_no
+                  Builds: rf0 from tracking_no
+                  ->  Partial Aggregate
+                        Group Key: invoice_line.invoice_id
+                        ->  Scan on invoice_line
+                              Runtime Filter: invoice_line.invoice_id in rf0
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: tracking_no
+                        ->  Project
+                              ->  Scan on shipment
+                                    Filter: shipment.lane_id = 7
+    ");
+}
