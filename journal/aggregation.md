@@ -80,6 +80,7 @@ has a block of first lines, then a block of second lines. It is the table of 16,
 ## What is weak
 
 This is as it was first written. [work-per-row.md](work-per-row.md) changed the partial table's rules, and the first and last of these points.
+[many-groups.md](many-groups.md) changed them again, put a group's states side by side, and hashes DISTINCT counts.
 
 Text is flattened on its way into a bucket, compressed, and interned again on its way out, even if it has four distinct
 values. That is about a sixth of the profile of the clustered case. Clustered input is also grouped twice, unless it comes
