@@ -88,6 +88,8 @@ pub enum Rule {
     EmptyPropagation,
     /// Moves a limit below projections.
     LimitPushdown,
+    /// Computes an expression of text only for the rows that a top-N keeps.
+    ProjectionAfterLimit,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
@@ -148,6 +150,8 @@ pub enum Rule {
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
+    /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
+    LateMaterialization,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
@@ -160,6 +164,12 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
+    /// Skips the blocks whose Bloom filters lack the few values that a scan looks for.
+    BloomFilterPruning,
+    /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
+    TopNPruning,
+    /// Takes counts, minima and maxima from the zones of the files and blocks that know them.
+    MetadataAggregation,
     /// Tests all the bounds on an integer, date or timestamp column in one pass.
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.
@@ -202,6 +212,10 @@ pub enum Rule {
     StringPrefixSort,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
+    /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
+    NarrowMotionBuffers,
+    /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
+    DeferredMotionWakeups,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

@@ -34,6 +34,11 @@ impl Selection {
         selection
     }
 
+    /// The rows at these positions, which ascend.
+    pub fn at(positions: ScalarBuffer<u32>, block_rows: u32) -> Selection {
+        Selection { block_rows: block_rows as usize, count: positions.len(), rows: Rows::Positions(positions) }
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -47,6 +52,14 @@ impl Selection {
         if let Rows::Mask(mask) = &self.rows {
             self.rows = Rows::Positions(positions_of(mask).into());
         }
+    }
+
+    /// Turns the selection into positions even if it has every row, and returns them.
+    pub fn list(&mut self) -> ScalarBuffer<u32> {
+        self.narrow();
+        let positions = self.positions().cloned().unwrap_or_else(|| (0..self.block_rows as u32).collect());
+        self.rows = Rows::Positions(positions.clone());
+        positions
     }
 
     /// The rows to decode, if not the whole block.
