@@ -35,7 +35,7 @@ mod zone;
 
 pub use deleted::{Deleted, SettledDeletes};
 pub use file::{FileBytes, FileSummary, VisibleFile};
-pub use key_filter::{KeyFilter, KeyFilterBuilder, composite_key};
+pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, live_rows, live_rows_as_written};
 pub use sketch::Sketch;
 pub use writer::FileWriter;

@@ -116,6 +116,12 @@ pub enum Rule {
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.
     RuntimeKeyFilter,
+    /// Makes a saturated run-time filter again, at the size that the true number of its keys calls for.
+    LargeKeyFilter,
+    /// Applies a run-time filter before a motion, to rows or keys that no scan has.
+    IntermediateKeyFilter,
+    /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
+    PredicateTransfer,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.

@@ -10,8 +10,8 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
-    Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    Enlargement, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator,
+    PartitionTopN, Plan, Prefilter, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -106,6 +106,8 @@ model::formats! {
             1 => aggregates: Vec<(Column, Aggregate)>,
             2 => partial: bool,
         },
+        #[since(V2)] 36 => Prefilter(0 => prefilter: Prefilter),
+        #[since(V2)] 37 => ApplyFilter { 0 => id: RuntimeFilterId, 1 => key: Vec<Expr> },
         12 => Window(0 => window: Window),
         13 => PartitionTopN(0 => partition_top_n: PartitionTopN),
         14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
@@ -153,7 +155,11 @@ model::formats! {
         0 => id: RuntimeFilterId,
         1 => basis: FilterBasis,
         2 => exchange: Option<MotionId>,
+        #[since(V2)] 3 => enlargement: Option<Enlargement>,
     }
+
+    struct Enlargement { 0 => most_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }
+    struct Prefilter { 0 => keys: Vec<JoinKey>, 1 => filter: RuntimeFilter }
 
     enum FilterBasis {
         0 => Keys(0 => positions: Vec<usize>),

@@ -76,6 +76,14 @@ pub enum Operator {
     Project(Vec<(Column, Expr)>),
     /// Inputs: the probe side, then the build side.
     Join(Join),
+    /// Inputs: the rows that it passes on, then a source of keys. The source is read first, and makes a run-time filter
+    /// for the first input. It runs on all segments.
+    Prefilter(Prefilter),
+    /// Tests rows that no scan could, such as those with a computed key, against a run-time filter. It keeps their order.
+    ApplyFilter {
+        id: RuntimeFilterId,
+        key: Vec<Expr>,
+    },
     /// Has the keys and the aggregates. Without keys it outputs one row, even for no input.
     ///
     /// A `partial` one may output a group many times, and so never spills; its aggregates are all decomposable.
@@ -190,6 +198,31 @@ pub struct RuntimeFilter {
     /// Present if a scan may read rows that another site will join, and this site has only a share of the build
     /// side. The sites then unite their summaries under this id, and filter by the union.
     pub exchange: Option<MotionId>,
+    /// Present if the filter is to be made again, larger, should its keys saturate it.
+    pub enlargement: Option<Enlargement>,
+}
+
+impl RuntimeFilter {
+    /// Makes a filter that is not yet connected to any scan, and so has no id of its own.
+    pub fn new(basis: FilterBasis, exchange: Option<MotionId>) -> Self {
+        Self { id: RuntimeFilterId(0), basis, exchange, enlargement: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Enlargement {
+    /// A larger filter would cost more to make and send than the rows that it is applied to could repay.
+    pub most_bytes: u64,
+    /// Present if the filter is exchanged. The sites agree on a size under the first id, and unite under the second.
+    pub exchanges: Option<(MotionId, MotionId)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Prefilter {
+    /// The `probe` expressions are over the first input, and the `build` expressions over the source.
+    pub keys: Vec<JoinKey>,
+    /// It is made of all of the keys, and always exchanged.
+    pub filter: RuntimeFilter,
 }
 
 /// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a
@@ -312,6 +345,15 @@ pub enum HotKeys {
 }
 
 impl Operator {
+    /// The run-time filters that it makes of its second input, for its first.
+    pub fn runtime_filters(&self) -> &[RuntimeFilter] {
+        match self {
+            Operator::Join(join) => &join.runtime_filters,
+            Operator::Prefilter(prefilter) => std::slice::from_ref(&prefilter.filter),
+            _ => &[],
+        }
+    }
+
     /// The sites that run one of its inputs, given those that run it.
     pub fn input_gang(&self, position: usize, gang: Gang) -> Gang {
         match self {
@@ -328,6 +370,8 @@ impl Operator {
             | Operator::Filter(_)
             | Operator::Project(_)
             | Operator::Join(_)
+            | Operator::Prefilter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Aggregate { .. }
             | Operator::Window(_)
             | Operator::PartitionTopN(_)

@@ -31,6 +31,8 @@ pub enum Flow {
     Streaming,
     /// It reads all of its second input first, and then streams its first.
     HashJoin,
+    /// It reads all of its second input first and keeps only a run-time filter of it, and then streams its first.
+    Prefilter,
     /// It reads all of its input before it outputs anything.
     Breaker(BreakerKind),
     /// These sites store all of its first input, and then it streams its second.
@@ -74,6 +76,8 @@ impl Operator {
                 Properties { keeps_order: true, ..plain }
             }
             Operator::Join(_) => Properties { flow: Flow::HashJoin, ..plain },
+            Operator::Prefilter(_) => Properties { flow: Flow::Prefilter, ..plain },
+            Operator::ApplyFilter { .. } => Properties { keeps_order: true, varies_between_rounds: true, ..plain },
             Operator::Aggregate { partial: false, .. } => breaker(BreakerKind::Aggregate),
             Operator::Sort { .. } => breaker(BreakerKind::Sort),
             Operator::Window(_) => breaker(BreakerKind::Window),
@@ -93,7 +97,7 @@ impl Node {
     pub fn streamed_inputs(&self) -> &[Node] {
         match self.operator.properties().flow {
             Flow::Streaming => &self.inputs,
-            Flow::HashJoin | Flow::Recursive => &self.inputs[..1],
+            Flow::HashJoin | Flow::Prefilter | Flow::Recursive => &self.inputs[..1],
             Flow::Spool(_) => &self.inputs[1..],
             Flow::Breaker(_) => &[],
         }

@@ -131,6 +131,11 @@ pub fn runtime_filter(rows: f64) -> f64 {
     1.5 * rows
 }
 
+/// Making a filter of so many keys, exchanging it, and testing so many rows against it.
+pub fn transfer(keys: f64, tested: f64) -> f64 {
+    2.0 * MOTION_START + 8.0 * keys + 3.0 * tested
+}
+
 pub fn aggregate(input: Volume, groups: Volume) -> f64 {
     let bytes = groups.table_bytes();
     let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();

@@ -33,6 +33,8 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         },
         Operator::With { .. } => inputs[1].to_vec(),
         Operator::Filter(_)
+        | Operator::Prefilter(_)
+        | Operator::ApplyFilter { .. }
         | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
@@ -52,6 +54,8 @@ pub fn read(operator: &Operator) -> ColumnSet {
         Operator::Join(join) => {
             columns_of(join.keys.iter().flat_map(|key| [&key.probe, &key.build]).chain(&join.residual))
         }
+        Operator::Prefilter(prefilter) => columns_of(prefilter.keys.iter().flat_map(|key| [&key.probe, &key.build])),
+        Operator::ApplyFilter { key, .. } => columns_of(key),
         Operator::Aggregate { keys, aggregates, .. } => {
             let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).flat_map(Expr::columns);
             keys.iter().map(|key| key.id).chain(arguments).collect()

@@ -72,6 +72,13 @@ impl Writer<'_> {
             Operator::Filter(predicate) => vec![("Condition", self.sql(predicate))],
             Operator::Project(exprs) => vec![("Computes", self.list(exprs.iter().map(|(_, expr)| expr)))],
             Operator::Join(join) => self.join(join),
+            Operator::Prefilter(prefilter) => {
+                let values = as_row(prefilter.keys.iter().map(|key| self.sql(&key.build)));
+                vec![("Builds", format!("rf{} from {values} (exchanged)", prefilter.filter.id.0))]
+            }
+            Operator::ApplyFilter { id, key } => {
+                vec![("Runtime Filter", format!("{} in rf{}", as_row(key.iter().map(|part| self.sql(part))), id.0))]
+            }
             Operator::Aggregate { keys, aggregates, .. } => {
                 let calls = aggregates.iter().map(|(_, aggregate)| self.aggregate(aggregate)).join(", ");
                 vec![("Group Key", self.names(keys)), ("Computes", calls)]
@@ -233,6 +240,8 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
         Operator::ReadParquet { .. } => "Read Parquet".to_owned(),
         Operator::Series { split, .. } => if *split { "Split Series" } else { "Series" }.to_owned(),
         Operator::Filter(_) => "Filter".to_owned(),
+        Operator::Prefilter(_) => "Prefilter".to_owned(),
+        Operator::ApplyFilter { .. } => "Apply Filter".to_owned(),
         Operator::Project(_) => "Project".to_owned(),
         Operator::Join(join) => {
             format!("{}{} Join", if join.keys.is_empty() { "Nested Loop" } else { "Hash" }, join_kind(&join.kind))

@@ -20,7 +20,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
         fired: RuleSet::default(),
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
-    runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules(), environment.segments)?;
+    runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })

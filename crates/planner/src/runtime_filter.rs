@@ -2,7 +2,8 @@
 //!
 //! A join that drops unmatched probe rows has no use for any row whose key is not among its build keys. The key is
 //! followed down the probe side, as long as removing such rows early changes only rows that have the same key.
-//! A value that must reach, or not pass, one of the build side's is followed in the same way.
+//! A value that must reach, or not pass, one of the build side's is followed in the same way. Where a key that
+//! has crossed a motion can be followed no further, an `ApplyFilter` tests it there. A `Prefilter` offers a filter too.
 //!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
 //! and each site has only a share of the build side, the sites therefore exchange their filters. If each has all
@@ -11,29 +12,40 @@
 use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
-use model::{Result, Rule, Rules};
-use plan::physical::{FilterBasis, Gang, JoinKind, Node, Operator, RuntimeFilterId};
+use model::{Result, Rule, Rules, Type};
+use plan::physical::{
+    Enlargement, FilterBasis, Gang, JoinKey, JoinKind, Node, NodeId, Operator, RuntimeFilter, RuntimeFilterId,
+};
 
+use crate::Environment;
 use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
-pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules, segments: u16) -> Result<()> {
+/// Fewer rows than this are not worth an operator to filter them.
+const LEAST_INTERMEDIATE_ROWS: f64 = 100_000.0;
+/// A filter may have this many bytes for each row that one site tests against it. Each byte is sent twice by each site.
+const FILTER_BYTES_PER_ROW: f64 = 6.0;
+
+/// `nodes` is the first node id that the plan does not use.
+pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment: &Environment) -> Result<()> {
     let mut has_partial_copies = false;
     root.visit(&mut |node| {
         if let Operator::Delete { table, .. } = &node.operator {
-            has_partial_copies |= table.is_replicated && table.segments < segments;
+            has_partial_copies |= table.is_replicated && table.segments < environment.segments;
         }
     });
-    Connector { motions, rules, has_partial_copies, filters: 0, from_whole_builds: HashSet::new() }
+    let from_whole_builds = HashSet::new();
+    Connector { motions, environment, has_partial_copies, nodes, filters: 0, from_whole_builds }
         .connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
-    rules: &'a Rules,
+    environment: &'a Environment<'a>,
     /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
     /// the whole, so its filters must not thin the rows that it sends to others.
     has_partial_copies: bool,
+    nodes: u32,
     filters: u16,
     /// The filters that are not exchanged, though they must be the same on every site.
     from_whole_builds: HashSet<RuntimeFilterId>,
@@ -45,48 +57,123 @@ impl Connector<'_> {
         for (position, input) in node.inputs.iter_mut().enumerate() {
             self.connect(input, node.operator.input_gang(position, gang))?;
         }
-        let Operator::Join(join) = &mut node.operator else { return Ok(()) };
-        for mut filter in std::mem::take(&mut join.runtime_filters) {
-            let operands = filter.basis.operands(&join.keys);
-            let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
-            let Some(key) = key.filter(|_| self.filters < u16::MAX) else { continue };
-            filter.id = RuntimeFilterId(self.filters);
-            // A site that does not run the join would have no filter to use.
-            let mut descent = Descent {
-                id: filter.id,
-                from_whole_builds: &self.from_whole_builds,
-                may_cross: gang == Gang::All && !self.has_partial_copies,
-                has_landed: false,
-                has_crossed: false,
-            };
-            descent.follow(&mut node.inputs[0], &key, false);
-            if descent.has_landed {
-                let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
-                if descent.has_crossed && !needs_exchange {
-                    self.from_whole_builds.insert(filter.id);
+        match &mut node.operator {
+            Operator::Join(join) => {
+                for filter in std::mem::take(&mut join.runtime_filters) {
+                    join.runtime_filters.extend(self.land(filter, &join.keys, &mut node.inputs[0], gang, false)?);
                 }
-                filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
-                self.rules.record(match filter.basis {
-                    FilterBasis::Keys(_) => Rule::RuntimeKeyFilter,
-                    FilterBasis::Bound { .. } => Rule::RuntimeRangeFilter,
-                });
-                join.runtime_filters.push(filter);
-                self.filters += 1;
             }
+            Operator::Prefilter(prefilter) => {
+                match self.land(prefilter.filter.clone(), &prefilter.keys, &mut node.inputs[0], gang, true)? {
+                    Some(filter) => {
+                        self.environment.rules().record(Rule::PredicateTransfer);
+                        prefilter.filter = filter;
+                    }
+                    None => {
+                        let input = node.inputs.swap_remove(0);
+                        *node = Node {
+                            operator: Operator::Project(Vec::new()),
+                            inputs: vec![input],
+                            columns: node.columns.clone(),
+                            ..*node
+                        };
+                    }
+                }
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// Applies a filter as far down `input` as it can, and returns it if that is anywhere. With `is_scattered`, a row's
+    /// key may be on any site, as if the row were about to cross a motion.
+    fn land(
+        &mut self,
+        mut filter: RuntimeFilter,
+        keys: &[JoinKey],
+        input: &mut Node,
+        gang: Gang,
+        is_scattered: bool,
+    ) -> Result<Option<RuntimeFilter>> {
+        // A site that does not run the join would have no filter to use.
+        let may_cross = gang == Gang::All && !self.has_partial_copies;
+        if self.filters == u16::MAX || is_scattered && !may_cross {
+            return Ok(None);
+        }
+        filter.id = RuntimeFilterId(self.filters);
+        let rules = self.environment.rules();
+        let is_of_keys = matches!(filter.basis, FilterBasis::Keys(_));
+        let operands = filter.basis.operands(keys);
+        let is_forced = self.environment.options.exaggeration % 2 == 1;
+        let mut descent = Descent {
+            id: filter.id,
+            from_whole_builds: &self.from_whole_builds,
+            rules,
+            nodes: &mut self.nodes,
+            least_intermediate_rows: if is_forced { 0.0 } else { LEAST_INTERMEDIATE_ROWS },
+            may_cross,
+            is_of_keys,
+            is_of_dates: matches!(operands[..], [[_, build]] if build.ty() == Type::Date),
+            tested_rows: None,
+            has_crossed: false,
+        };
+        let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
+        match key {
+            Some(key) => descent.follow(input, &key, is_scattered),
+            None if is_of_keys && may_cross && matches!(input.operator, Operator::Motion(_)) => {
+                descent.apply_above(&mut input.inputs[0], operands.iter().map(|[probe, _]| (*probe).clone()).collect());
+            }
+            None => {}
+        }
+        let Descent { tested_rows: Some(tested_rows), has_crossed, .. } = descent else { return Ok(None) };
+        let needs_exchange = filter.exchange.is_some() && has_crossed;
+        if has_crossed && !needs_exchange {
+            self.from_whole_builds.insert(filter.id);
+        }
+        filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
+        if is_of_keys && rules.is_enabled(Rule::LargeKeyFilter) {
+            let exchanges = if needs_exchange { Some((self.motions.take()?, self.motions.take()?)) } else { None };
+            let most_bytes = (FILTER_BYTES_PER_ROW * tested_rows / f64::from(self.environment.segments)) as u64;
+            filter.enlargement = Some(Enlargement { most_bytes, exchanges });
+        }
+        rules.record(if is_of_keys { Rule::RuntimeKeyFilter } else { Rule::RuntimeRangeFilter });
+        self.filters += 1;
+        Ok(Some(filter))
     }
 }
 
 struct Descent<'a> {
     id: RuntimeFilterId,
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
+    rules: &'a Rules,
+    nodes: &'a mut u32,
+    least_intermediate_rows: f64,
     may_cross: bool,
-    has_landed: bool,
+    is_of_keys: bool,
+    /// Whether the filter holds dates. Only a scan can test a timestamp against those.
+    is_of_dates: bool,
+    /// The estimated rows that the filter is applied to, once it has landed somewhere.
+    tested_rows: Option<f64>,
     has_crossed: bool,
 }
 
 impl Descent<'_> {
+    /// Tests the output of `node`, which is about to cross a motion.
+    fn apply_above(&mut self, node: &mut Node, key: Vec<Expr>) {
+        let is_large = node.estimated_rows >= self.least_intermediate_rows;
+        if !(is_large && self.rules.try_fire(Rule::IntermediateKeyFilter)) {
+            return;
+        }
+        *self.tested_rows.get_or_insert(0.0) += node.estimated_rows;
+        self.has_crossed = true;
+        let operator = Operator::ApplyFilter { id: self.id, key };
+        let above =
+            Node { id: NodeId(*self.nodes), operator, inputs: Vec::new(), columns: node.columns.clone(), ..*node };
+        *self.nodes += 1;
+        let below = std::mem::replace(node, above);
+        node.inputs.push(below);
+    }
+
     /// The parts of `key` are among the node's outputs. They go down only together.
     fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
@@ -94,7 +181,7 @@ impl Descent<'_> {
             if !scan.runtime_filters.contains(&filter) {
                 scan.runtime_filters.push(filter);
             }
-            self.has_landed = true;
+            *self.tested_rows.get_or_insert(0.0) += node.estimated_rows;
             self.has_crossed |= is_past_motion;
             return;
         }
@@ -105,6 +192,7 @@ impl Descent<'_> {
         // Such a build side decides which rows other sites get, so thinning it counts as crossing a motion.
         let has_whole_build = matches!(&node.operator, Operator::Join(join)
             if join.runtime_filters.iter().any(|filter| self.from_whole_builds.contains(&filter.id)));
+        let mut has_gone_on = false;
         for (position, first) in sources(node, key[0], key.len()) {
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
@@ -112,7 +200,12 @@ impl Descent<'_> {
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
                 self.follow(&mut node.inputs[position], &key, is_past_motion || crosses);
+                has_gone_on = true;
             }
+        }
+        let has_timestamp = key.iter().any(|part| part.ty == Type::Timestamp);
+        if !has_gone_on && is_past_motion && self.is_of_keys && !(self.is_of_dates && has_timestamp) {
+            self.apply_above(node, key.iter().map(|&part| part.into()).collect());
         }
     }
 }
@@ -134,6 +227,7 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
         Operator::Filter(_) | Operator::Motion(_) | Operator::Series { .. } | Operator::Sort { limit: None, .. } => {
             passed_on()
         }
+        Operator::Prefilter(_) | Operator::ApplyFilter { .. } => passed_on(),
         Operator::Aggregate { keys, .. } if keys.contains(&column) => passed_on(),
         Operator::Window(window) if window.partition_by.contains(&column.into()) => passed_on(),
         Operator::PartitionTopN(list) if list.partition_by.contains(&column.into()) => passed_on(),

@@ -47,7 +47,7 @@ impl Validator {
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
             Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
-            Operator::OnlyOn(_) | Operator::Series { split: true, .. } => {
+            Operator::OnlyOn(_) | Operator::Prefilter(_) | Operator::Series { split: true, .. } => {
                 require(gang == Gang::All, "all segments run it")
             }
             Operator::Aggregate { keys, partial: false, .. } if keys.is_empty() && gang == Gang::All => {
@@ -101,6 +101,7 @@ impl Validator {
             | Operator::ReadParquet { .. }
             | Operator::Series { .. }
             | Operator::Filter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Aggregate { .. }
             | Operator::Window(_)

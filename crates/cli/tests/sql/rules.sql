@@ -222,6 +222,21 @@ SELECT max(x.id + y.k), count(*) FROM fact x LEFT JOIN fact y ON x.sparse = y.id
 SELECT fact.id FROM fact JOIN tiny ON k = a;
 -- does not fire: runtime_key_filter
 SELECT max(fact.id + coalesce(b, 0)) FROM fact LEFT JOIN tiny ON k = a;
+SET ledgerline.force_spill = on;
+-- fires: large_key_filter
+SELECT count(*), sum(y.k) FROM fact x JOIN fact y ON y.v = x.v WHERE x.d < 10;
+-- does not fire: large_key_filter
+SELECT fact.id FROM fact JOIN tiny ON k = a;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 1;
+-- fires: intermediate_key_filter
+SELECT count(*), sum(x.id) FROM long x JOIN long y ON x.id % 1000 * 7 = y.id / 2 + 1;
+-- does not fire: intermediate_key_filter
+SELECT fact.id FROM fact JOIN tiny ON k = a;
+-- fires: predicate_transfer
+SELECT sum((SELECT g FROM long WHERE long.id = fact.k)) FROM fact WHERE d = 1;
+-- does not fire: predicate_transfer
+SELECT count(long.g), count(fact.id) FROM (SELECT * FROM fact WHERE d = 1) fact FULL JOIN long ON long.id = fact.k;
 -- fires: runtime_range_filter
 SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter

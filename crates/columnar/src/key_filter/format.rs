@@ -15,6 +15,7 @@ model::formats! {
         4 => max: i64,
         5 => members: Members,
         6 => listed: Option<Vec<i64>>,
+        #[advisory(V2)] 7 => spares_motion: bool,
     }
 
     custom Members {}

@@ -6,6 +6,8 @@
 //! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
 
 mod format;
+mod large;
+mod trial;
 
 use std::borrow::Cow;
 
@@ -15,6 +17,8 @@ use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::large::{KeptMembers, LargeFilterBuilder};
+pub use self::trial::FilterTrial;
 use crate::mask::{and_not_null, mask_of};
 use crate::strings::Strings;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
@@ -34,6 +38,10 @@ pub struct KeyFilterBuilder {
     filter: KeyFilter,
     /// Members that are not in the filter yet. If these are all there are, it can be made just large enough.
     waiting: Vec<i64>,
+    /// If the filter may have to be made again at a larger size: the members that it no longer holds exactly.
+    kept: Option<KeptMembers>,
+    /// How many filters like this one will be merged, as far as is known yet.
+    shares: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +50,8 @@ pub struct KeyFilter {
     hashed: bool,
     /// Whether its keys are dates, by which it can test timestamps too.
     pub(crate) is_of_dates: bool,
+    /// Whether the rows that it rejects would have crossed a motion, so that rejecting even a few of them pays.
+    pub spares_motion: bool,
     /// A power of two.
     max_words: usize,
     /// Of order keys. `min` is above `max` while there are none.
@@ -74,22 +84,23 @@ impl KeyFilterBuilder {
         let filter = KeyFilter {
             hashed: matches!(layout, Layout::Text | Layout::Bytes),
             is_of_dates: false,
+            spares_motion: false,
             max_words: 1 << (max_bytes / 8).max(1).ilog2(),
             min: i64::MAX,
             max: i64::MIN,
             members: Members::None,
             listed: Some(Vec::new()),
         };
-        Self { filter, waiting: Vec::new() }
+        Self { filter, waiting: Vec::new(), kept: None, shares: 1 }
     }
 
     /// For a filter that lets through whatever is at least one of its keys, if they are floors, or else at most one.
     pub fn of_bounds(are_floors: bool) -> Self {
-        let Self { filter, waiting } = Self::new(Layout::I64, 0);
+        let empty = Self::new(Layout::I64, 0);
         let open_end = if are_floors { i64::MAX } else { i64::MIN };
         Self {
-            filter: KeyFilter { min: open_end, max: open_end, members: Members::Any, listed: None, ..filter },
-            waiting,
+            filter: KeyFilter { min: open_end, max: open_end, members: Members::Any, listed: None, ..empty.filter },
+            ..empty
         }
     }
 
@@ -99,11 +110,39 @@ impl KeyFilterBuilder {
         self
     }
 
+    /// Lets no member be forgotten: each is in some [`Self::take_overflow`] or in the final [`Self::take_kept`].
+    /// `shares` is as for [`Self::finish`]. Knowing it early saves filling a filter that is bound to be saturated.
+    #[must_use]
+    pub fn keeping_members(mut self, shares: usize) -> Self {
+        self.shares = shares;
+        self.kept = Some(KeptMembers { dense: Members::None, others: Vec::new() });
+        self
+    }
+
+    /// Call it after each insert, so that the builder's size stays bounded.
+    pub fn take_overflow(&mut self) -> Vec<i64> {
+        self.kept.as_mut().map_or_else(Vec::new, |kept| std::mem::take(&mut kept.others))
+    }
+
+    /// Call it after the last insert, and before a merge.
+    pub fn take_kept(&mut self) -> Option<KeptMembers> {
+        self.keep_exact_members();
+        self.kept.take()
+    }
+
+    fn keep_exact_members(&mut self) {
+        let Some(kept) = &mut self.kept else { return };
+        if matches!(self.filter.members, Members::Bitmap { .. }) {
+            kept.dense = self.filter.members.clone();
+        }
+        kept.others.extend_from_slice(&self.waiting);
+    }
+
     /// Takes keys as they are, not `comparable`. NULLs are ignored: a join in which NULLs match must not filter.
     pub fn insert(&mut self, keys: &dyn Array) {
         let ordered = without_nulls(order_keys(keys), keys);
         self.filter.widen(bounds(&ordered), Some(&ordered));
-        if !matches!(self.filter.members, Members::Any) {
+        if self.kept.is_some() || !matches!(self.filter.members, Members::Any) {
             self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
         }
     }
@@ -114,32 +153,27 @@ impl KeyFilterBuilder {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.filter.held_bytes() + 8 * self.waiting.capacity()
+        self.filter.held_bytes() + 8 * self.waiting.capacity() + self.kept.as_ref().map_or(0, KeptMembers::held_bytes)
     }
 
     /// `shares` is how many filters like this one will be merged: the number of sites, or 1.
     pub fn finish(mut self, shares: usize) -> KeyFilter {
         let all_waiting = matches!(self.filter.members, Members::None);
         self.filter.add(&self.waiting, all_waiting.then_some(self.waiting.len() * shares));
-        if let Members::Bloom(words) = &mut self.filter.members {
-            // Sixteen bits for each key leave a fifth of them set.
-            while words.len() > 1 && fill(words) * 2.0 * (shares as f64) < 0.2 {
-                let upper = words.split_off(words.len() / 2);
-                words.iter_mut().zip(upper).for_each(|(word, upper)| *word |= upper);
-            }
-            words.shrink_to_fit();
-        }
-        let united_fill = |words| 1.0 - (1.0 - fill(words)).powf(shares as f64);
-        if matches!(&self.filter.members, Members::Bloom(words) if united_fill(words) > MAX_FILL) {
-            self.filter.members = Members::Any;
-        }
+        // Sixteen bits for each key leave a fifth of them set.
+        self.filter.members.fold_while_below(0.1 / shares as f64);
+        self.filter.give_up_if_full(shares);
         self.filter
     }
 
     fn wait(&mut self, members: &[i64]) {
         self.waiting.extend_from_slice(members);
         if self.waiting.len() > self.filter.max_words / 4 {
+            if self.filter.hashed || self.filter.bitmap_words() > self.filter.max_words {
+                self.keep_exact_members();
+            }
             self.filter.add(&self.waiting, None);
+            self.filter.give_up_if_full(self.shares);
             self.waiting.clear();
             // With so many rows, keeping the list costs more than it could save.
             self.filter.listed = None;
@@ -159,15 +193,16 @@ impl KeyFilter {
             (Members::Bloom(_), Members::Bitmap { .. }) => {}
         }
         self.members.absorb(&other.members);
-        self.give_up_if_full();
+        self.give_up_if_full(1);
     }
 
     pub fn held_bytes(&self) -> usize {
-        let words = match &self.members {
-            Members::Bitmap { words, .. } | Members::Bloom(words) => words.capacity(),
-            Members::None | Members::Any => 0,
-        };
-        8 * (words + self.listed.as_ref().map_or(0, Vec::capacity))
+        8 * (self.members.words().len() + self.listed.as_ref().map_or(0, Vec::capacity))
+    }
+
+    /// The length of a bitmap of the keys' range. There must be a key.
+    fn bitmap_words(&self) -> usize {
+        ((self.max >> 6) - (self.min >> 6)) as usize + 1
     }
 
     /// Takes in the range of some order keys, and the keys themselves if they are known.
@@ -187,17 +222,17 @@ impl KeyFilter {
 
     /// Adds members that are already within the range. `total` is how many there will be in the end, if that is known.
     fn add(&mut self, members: &[i64], total: Option<usize>) {
-        if !members.is_empty() {
+        if !members.is_empty() && !matches!(self.members, Members::Any) {
             self.make_room(total);
             self.members.insert(members.iter().copied());
-            self.give_up_if_full();
+            self.give_up_if_full(1);
         }
     }
 
     /// Leaves a set that can take any member within the range.
     fn make_room(&mut self, total: Option<usize>) {
         let first_word = self.min >> 6;
-        let span = ((self.max >> 6) - (self.min >> 6)) as usize + 1;
+        let span = self.bitmap_words();
         let worthwhile = total.map_or(self.max_words, |total| (4 * total).max(SMALL_BITMAP_WORDS).min(self.max_words));
         match &self.members {
             Members::Bloom(_) | Members::Any => {}
@@ -226,8 +261,10 @@ impl KeyFilter {
         self.members = members;
     }
 
-    fn give_up_if_full(&mut self) {
-        if matches!(&self.members, Members::Bloom(words) if fill(words) > MAX_FILL) {
+    /// Drops a Bloom filter if the union of so many like it would be too full to be of use.
+    fn give_up_if_full(&mut self, shares: usize) {
+        let united_fill = |words| 1.0 - (1.0 - fill(words)).powf(shares as f64);
+        if matches!(&self.members, Members::Bloom(words) if united_fill(words) > MAX_FILL) {
             self.members = Members::Any;
         }
     }
@@ -300,6 +337,25 @@ impl KeyFilter {
 }
 
 impl Members {
+    fn words(&self) -> &[u64] {
+        match self {
+            Members::Bitmap { words, .. } | Members::Bloom(words) => words,
+            Members::None | Members::Any => &[],
+        }
+    }
+
+    /// Halves a Bloom filter for as long as fewer of its bits are set than `sparse_fill`.
+    fn fold_while_below(&mut self, sparse_fill: f64) {
+        let Members::Bloom(words) = self else { return };
+        while words.len() > 1 && fill(words) < sparse_fill {
+            let half = words.len() / 2;
+            let (lower, upper) = words.split_at_mut(half);
+            lower.iter_mut().zip(upper).for_each(|(word, upper)| *word |= *upper);
+            words.truncate(half);
+        }
+        words.shrink_to_fit();
+    }
+
     fn insert(&mut self, members: impl Iterator<Item = i64>) {
         match self {
             Members::Bitmap { first_word, words } => {

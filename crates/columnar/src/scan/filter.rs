@@ -15,13 +15,12 @@ use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type};
 use super::prune::{KeyRanges, ZoneTest};
 use crate::mask::{and_not_null, mask_of};
 use crate::zone::Verdict;
-use crate::{KeyFilter, composite_key};
+use crate::{FilterTrial, KeyFilter, composite_key};
 
 /// Each range is a pass over the column. Longer lists are left to the evaluator.
 const MAX_RANGES: usize = 6;
-/// A run-time filter is judged after this many rows, and if it let most through it rests for some blocks.
-const TRIAL_ROWS: f32 = 16384.0;
-const RESTING_BLOCKS: u32 = 64;
+/// What a filter did to earlier rows counts for half after this many.
+const RECENT_ROWS: f32 = 16384.0;
 
 pub(super) struct Filter {
     pub zone_test: ZoneTest,
@@ -165,7 +164,7 @@ pub(super) struct FilterState {
     /// Recent counts: both are halved now and then.
     tested: f32,
     passed: f32,
-    resting_blocks: u32,
+    trial: FilterTrial,
     verdicts: Option<DictionaryVerdicts>,
 }
 
@@ -178,7 +177,14 @@ struct DictionaryVerdicts {
 
 impl FilterState {
     pub fn new(position: usize, filter: &Filter) -> Self {
-        Self { filter: position, cost: filter.cost(), tested: 2.0, passed: 1.0, resting_blocks: 0, verdicts: None }
+        Self {
+            filter: position,
+            cost: filter.cost(),
+            tested: 2.0,
+            passed: 1.0,
+            trial: FilterTrial::default(),
+            verdicts: None,
+        }
     }
 
     /// What it costs to reject one row.
@@ -188,9 +194,7 @@ impl FilterState {
 
     /// Whether to leave a run-time filter out for this block.
     pub fn rests(&mut self) -> bool {
-        let rests = self.resting_blocks > 0;
-        self.resting_blocks -= u32::from(rests);
-        rests
+        self.trial.rests()
     }
 
     pub fn select(&mut self, filter: &Filter, input: &Batch, rules: &Rules) -> Result<BooleanBuffer> {
@@ -206,13 +210,11 @@ impl FilterState {
     pub fn record(&mut self, filter: &Filter, tested: usize, passed: usize) {
         self.tested += tested as f32;
         self.passed += passed as f32;
-        if self.tested < TRIAL_ROWS {
-            return;
-        }
         if let RowTest::Keys(keys) = &filter.test {
-            // The join will test these rows again, so the filter pays only through those that it rejects.
-            let useful_below = if keys.is_cheap() { 0.7 } else { 0.5 };
-            self.resting_blocks = if self.passed > useful_below * self.tested { RESTING_BLOCKS } else { 0 };
+            self.trial.record(keys, tested, passed);
+        }
+        if self.tested < RECENT_ROWS {
+            return;
         }
         (self.tested, self.passed) = (self.tested / 2.0, self.passed / 2.0);
     }

@@ -45,7 +45,7 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
             Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),
-            Sink::Results => MemoryNeed::default(),
+            Sink::Prefilter(_) | Sink::Results => MemoryNeed::default(),
         };
         let mut drained = MemoryNeed::default();
         let flowing = sizer.flowing(phase.input, phase.gang, &mut drained);
@@ -86,7 +86,9 @@ impl Sizer {
     /// What `node` keeps between phases.
     fn held(&self, node: &Node, gang: Gang) -> MemoryNeed {
         let (bytes, to_spill) = match node.operator.properties().flow {
-            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Recursive => return MemoryNeed::default(),
+            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Prefilter | Flow::Recursive => {
+                return MemoryNeed::default();
+            }
             Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
             Flow::HashJoin | Flow::Breaker(_) if gang == Gang::Coordinator => return MemoryNeed::default(),
             Flow::HashJoin => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
@@ -143,6 +145,8 @@ impl Sizer {
             | Operator::ParseCopy(_)
             | Operator::Series { .. }
             | Operator::Filter(_)
+            | Operator::Prefilter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Limit { .. }
             | Operator::UnionAll { .. }

@@ -21,7 +21,8 @@
 //!   before have finished. The argument above then holds for the earliest input that some site has not finished.
 //! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
-//! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it.
+//! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it. All sites then
+//!   have the same filter, so all or none go on to enlarge it, by the same tree.
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
@@ -44,6 +45,8 @@ pub struct Phase<'a> {
 pub enum Sink<'a> {
     /// The build side of this join.
     Build(&'a Node),
+    /// The run-time filter of this `Prefilter`.
+    Prefilter(&'a Node),
     /// This sort, window or complete aggregate.
     Breaker(&'a Node, BreakerKind),
     /// The definition of this `With`.
@@ -68,6 +71,7 @@ pub fn before(node: &Node, gang: Gang) -> Vec<Phase<'_>> {
 fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
     let filled = match node.operator.properties().flow {
         Flow::HashJoin => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Build(node) }),
+        Flow::Prefilter => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Prefilter(node) }),
         Flow::Spool(sites) => Some(Phase { input: &node.inputs[0], gang: sites, sink: Sink::Spool(node) }),
         Flow::Breaker(kind) => Some(Phase { input: &node.inputs[0], gang, sink: Sink::Breaker(node, kind) }),
         Flow::Streaming | Flow::Recursive => None,

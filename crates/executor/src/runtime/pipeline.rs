@@ -81,6 +81,18 @@ impl Run {
                 }
                 Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
             }
+            Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
+                let workers = input(0)?;
+                if let Operator::ApplyFilter { id, key } = &node.operator
+                    && let Some(filter) = self.filters.lock().get(id).map(join::ReadyFilter::filter)
+                {
+                    return workers
+                        .into_iter()
+                        .map(|rows| join::apply_filter(node, key, &filter, context, rows))
+                        .collect();
+                }
+                Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?))
+            }
             Operator::Aggregate { partial: true, .. } => {
                 let workers = input(0)?;
                 let setup = self.local.setup(node, workers.len());

@@ -3,6 +3,7 @@
 //! Invariant: everything that the query holds here is owned by the future of [`crate::Executor::run`] or by tasks that it
 //! owns, so dropping that future frees it all.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -115,6 +116,7 @@ impl Run {
                 } else {
                     feeders.await?;
                 }
+                self.filters.lock().retain(|_, filter| !filter.is_spent);
                 if let Sink::Build(node) = phase.sink {
                     self.skip_probe_side_if_empty(node).await?;
                 }
@@ -160,9 +162,14 @@ impl Run {
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
             }
-            if let Operator::Join(join) = &node.operator {
-                // Every scan that could use them has been opened by now.
-                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+            // Every scan that could use them has been opened by now. One that still runs ends with this phase.
+            for made in node.operator.runtime_filters() {
+                if let Entry::Occupied(mut filter) = self.filters.lock().entry(made.id) {
+                    filter.get_mut().is_spent = true;
+                    if !filter.get().is_in_use() {
+                        filter.remove();
+                    }
+                }
             }
             Ok(())
         })
@@ -172,14 +179,24 @@ impl Run {
         match phase.sink {
             Sink::Build(node) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites)?;
+                let filter_bytes = join::small_filter_bytes(&self.local.tuning);
+                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, filter_bytes)?;
                 self.write_all(node, workers, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
-                    let (id, ready) = filter.complete(&self.local).await?;
-                    self.filters.lock().insert(id, ready);
+                    self.complete_filter(filter).await?;
                 }
+            }
+            Sink::Prefilter(node) => {
+                let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
+                let memory = &self.local.meter(node).memory;
+                let sites = self.local.grid.size(phase.gang).into();
+                let filter = join::FilterCollector::new(&plan.filter, phase.input.estimated_rows, sites, memory);
+                let bytes = join::small_filter_bytes(&self.local.tuning);
+                let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context, bytes);
+                self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
+                self.complete_filter(filter).await?;
             }
             Sink::Breaker(node, kind) => {
                 let setup = self.local.setup(node, width);
@@ -215,6 +232,12 @@ impl Run {
                 self.run_workers(workers.into_iter().map(deliver).collect()).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn complete_filter(&self, filter: join::FilterCollector) -> Result<()> {
+        let (id, ready) = filter.complete(&self.local).await?;
+        self.filters.lock().insert(id, ready);
         Ok(())
     }
 

@@ -129,7 +129,12 @@ async fn a_run_time_filter_covers_every_site_and_the_spilled_partitions() {
         let build = series(Expr::bigint(10), Expr::bigint(200_000), Expr::bigint(10), true);
         let mut join = join_on_first(JoinKind::Inner, shuffle(probe), shuffle(build));
         let Operator::Join(Join { runtime_filters, .. }) = &mut join.operator else { unreachable!() };
-        runtime_filters.push(RuntimeFilter { id, basis: plan::physical::FilterBasis::Keys(vec![0]), exchange });
+        runtime_filters.push(RuntimeFilter {
+            id,
+            basis: plan::physical::FilterBasis::Keys(vec![0]),
+            exchange,
+            enlargement: None,
+        });
         let outcome = cluster.run(gather(join), tuning).await.unwrap();
         assert_eq!(sorted_ints(&outcome.rows()), (1..=20_000).map(|n| n * 10).collect::<Vec<_>>());
         assert!(outcome.metrics(scan_id).map(|metrics| metrics.rows).sum::<u64>() < 60_000);

@@ -7,13 +7,13 @@ use itertools::Itertools;
 use model::distribution::hash_values;
 use model::{MotionId, Result, Rule};
 use plan::logical::JoinKind;
-use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
+use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter};
 
 use super::graph::{Condition, Operand};
-use super::is_within;
-use super::placement::{Placement, build_sides};
+use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
+use super::{is_within, transfer};
 use crate::estimate::Profile;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
@@ -83,7 +83,14 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let build = if swaps { 1 - build } else { build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
-                let input = path(planner, search, search.candidate(inputs[side]))?;
+                let mut input = path(planner, search, search.candidate(inputs[side]))?;
+                if side == build
+                    && needs_a_match(&split, build)
+                    && let Some(transfer) = transfer::best(search, &split, &placement, inputs, build)
+                {
+                    let source = path(planner, search, transfer.source)?;
+                    input = transfer.apply(&split, build, input, source);
+                }
                 sides.push(Rc::new(moved(
                     planner,
                     input,
@@ -97,11 +104,17 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             sides.reverse();
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
-            let keys = search.placer.runtime_filters(&split, build, input_rows[build]);
+            let is_before_motion = placement.moves[1 - build] == Move::Redistribute
+                && (input_rows[1 - build] >= LARGE_MOTION_ROWS || search.placer.forces_filters())
+                && search.placer.is_enabled(Rule::IntermediateKeyFilter);
+            let site = if is_before_motion { FilterSite::BeforeMotion } else { FilterSite::Scan };
+            let keys = search.placer.runtime_filters(&split, build, input_rows[build], site);
             let bounds = search.placer.bounds(search.graph, &split, build, input_rows[build]);
-            let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
-                RuntimeFilter { id: RuntimeFilterId(0), basis, exchange: is_shared_out.then(MotionId::default) }
-            });
+            let filters = keys
+                .into_iter()
+                .map(|(keys, _)| FilterBasis::Keys(keys))
+                .chain(bounds)
+                .map(|basis| RuntimeFilter::new(basis, is_shared_out.then(MotionId::default)));
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);

@@ -15,6 +15,7 @@ mod graph;
 mod placement;
 mod search;
 mod split;
+mod transfer;
 
 use model::Result;
 use plan::logical::Logical;

@@ -21,13 +21,26 @@ use crate::scalar::{filtered_column, widened_column};
 
 /// A run-time filter that would keep more than this fraction of the rows is not worth testing.
 const USEFUL_FILTER: f64 = 0.6;
-/// A run-time filter on several keys is made only for fewer build rows than this, since more hashes would saturate it.
+/// Rows cost far more to move than to test, so before a motion a filter may keep this fraction.
+const USEFUL_BEFORE_MOTION: f64 = 0.8;
+/// A motion of fewer rows than this is not worth a filter that a scan alone would not be.
+pub const LARGE_MOTION_ROWS: f64 = 1e6;
+/// Unless it can be enlarged, a filter on several keys is made only for fewer build rows than this. More would saturate it.
 const MOST_COMPOSITE_KEYS: f64 = 1e6;
 /// A range filter is made only for at most this many build rows, since the minimum or maximum of more values seldom
 /// excludes much.
 const MOST_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
+
+/// Where a run-time filter would be applied.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FilterSite {
+    /// In a scan, which can test only its own columns.
+    Scan,
+    /// In a scan or later, but before a large motion.
+    BeforeMotion,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Placement {
@@ -37,6 +50,12 @@ pub struct Placement {
     pub keys: ArrayVec<[usize; MAX_KEYS]>,
     /// The side whose rows with hot keys stay where they are.
     pub hot: Option<usize>,
+}
+
+impl FilterSite {
+    fn can_compute(self, key: &Expr) -> bool {
+        self == FilterSite::BeforeMotion && !key.is_volatile() && !key.needs_coordinator()
+    }
 }
 
 impl Placement {
@@ -118,8 +137,18 @@ impl Placer {
         Self { cluster, options, disabled: planner.rules().disabled(), stays_replicated, needs_coordinator, may_move }
     }
 
-    fn is_enabled(&self, rule: Rule) -> bool {
+    pub fn is_enabled(&self, rule: Rule) -> bool {
         !self.disabled.contains(rule)
+    }
+
+    /// Whether a test has asked for every run-time filter that is sound, however little it would save.
+    pub fn forces_filters(&self) -> bool {
+        self.options.exaggeration % 2 == 1
+    }
+
+    /// Whether it has asked for every transfer too.
+    pub fn forces_transfers(&self) -> bool {
+        self.options.exaggeration % 4 == 3
     }
 
     /// The rule that offered a placement, if the join could have done without it.
@@ -248,29 +277,40 @@ impl Placer {
     }
 
     /// The keys that `build` could make run-time filters of, with their positions.
-    fn filtering_keys<'a>(&self, split: &'a Split, build: usize) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
+    fn filtering_keys<'a>(
+        &self,
+        split: &'a Split,
+        build: usize,
+        site: FilterSite,
+    ) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
         let keys = if self.may_filter(split, build, Rule::RuntimeKeyFilter) { split.keys() } else { &[] };
-        keys.iter()
-            .enumerate()
-            .filter(move |(_, key)| !key.nulls_equal && filtered_column(&key.operands[1 - build].expr).is_some())
+        let is_testable = move |probe: &Expr| filtered_column(probe).is_some() || site.can_compute(probe);
+        keys.iter().enumerate().filter(move |(_, key)| !key.nulls_equal && is_testable(&key.operands[1 - build].expr))
     }
 
     /// The run-time filters that `build` makes if it has so many rows: the positions of each one's keys, and what it keeps.
-    pub fn runtime_filters(&self, split: &Split, build: usize, rows: f64) -> Vec<(Vec<usize>, f64)> {
-        let keys = self.filtering_keys(split, build);
-        let is_forced = self.options.exaggeration % 2 == 1;
+    pub fn runtime_filters(&self, split: &Split, build: usize, rows: f64, site: FilterSite) -> Vec<(Vec<usize>, f64)> {
+        let keys = self.filtering_keys(split, build, site);
+        let is_forced = self.forces_filters();
+        let useful_below = if site == FilterSite::Scan { USEFUL_FILTER } else { USEFUL_BEFORE_MOTION };
         let alone = keys.clone().map(|(position, key)| (position, key.coverage(build, rows)));
-        let useful = alone.filter(|(_, kept)| *kept < USEFUL_FILTER || is_forced);
+        let useful = alone.filter(|(_, kept)| *kept < useful_below || is_forced);
         let mut filters: Vec<_> = useful.map(|(position, kept)| (vec![position], kept)).collect();
         // A filter on all the keys together can be selective where no single key is: a few accounts may cover every
         // branch and every account number, but not every pair of the two.
-        let keys = keys.filter(|(_, key)| widened_column(&key.operands[1 - build].expr).is_some());
+        let keys = keys.filter(|(_, key)| {
+            let probe = &key.operands[1 - build].expr;
+            widened_column(probe).is_some() || site.can_compute(probe)
+        });
         if keys.clone().count() > 1 {
             let parts = keys.clone().map(|(_, key)| &key.operands[build].profile);
             let stored_rows = parts.clone().map(|part| part.origin.stored_rows).fold(1.0, f64::max);
             let kept = rows / parts.map(|part| part.domain).product::<f64>().min(stored_rows);
             let best_alone = filters.iter().map(|(_, kept)| *kept).fold(1.0, f64::min);
-            if kept + FALSE_POSITIVES < USEFUL_FILTER * best_alone && rows < MOST_COMPOSITE_KEYS || is_forced {
+            let fits = rows < MOST_COMPOSITE_KEYS || self.is_enabled(Rule::LargeKeyFilter);
+            // That estimate is little more than a guess, and a filter that removes nothing soon switches itself off.
+            let is_worth_trying = site == FilterSite::BeforeMotion && best_alone > USEFUL_FILTER;
+            if (is_worth_trying || kept + FALSE_POSITIVES < useful_below * best_alone) && fits || is_forced {
                 filters.push((keys.map(|(position, _)| position).collect(), kept));
             }
         }
@@ -279,7 +319,7 @@ impl Placer {
 
     pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {
         let mut filtering = Filtering { kept: 1.0, saved: 0.0 };
-        for (keys, kept) in self.runtime_filters(split, build, rows) {
+        for (keys, kept) in self.runtime_filters(split, build, rows, FilterSite::Scan) {
             let mut parts = keys.iter().map(|key| &split.keys()[*key].operands[1 - build].profile);
             let Some(probe) = parts.next() else { continue };
             if probe.is_scanned && parts.all(|part| part.origin.id == probe.origin.id) {

@@ -6,13 +6,12 @@
 
 use std::sync::Arc;
 
-use columnar::KeyFilterBuilder;
 use memory::{Account, Reservation};
 use model::{Batch, Result, Rule};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 
-use super::filters::LocalFilter;
+use super::filters::{FilterCollector, FilterWriter};
 use super::gatherer::Gatherer;
 use super::key_set::KeySet;
 use super::spec::JoinSpec;
@@ -27,9 +26,9 @@ const FIRST_THINNING: usize = 1 << 16;
 pub struct Builder {
     spec: Arc<JoinSpec>,
     memory: Account,
-    filters: Vec<RuntimeFilter>,
+    filters: Vec<FilterCollector>,
+    filter_bytes: usize,
     gatherers: Arc<[Gatherer]>,
-    sites: usize,
     collected: Arc<Mutex<Collected>>,
 }
 
@@ -44,13 +43,11 @@ struct Collected {
     resident: usize,
     /// Present once something has been spilled.
     splitter: Option<Splitter>,
-    /// What the finished workers gathered.
-    filters: Option<Vec<KeyFilterBuilder>>,
 }
 
 impl Builder {
-    /// `sites` is how many run the join.
-    pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
+    /// `sites` is how many run the join, and `filter_bytes` the size at which its run-time filters are first made.
+    pub fn new(node: &Node, setup: &Setup, sites: usize, filter_bytes: usize) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
         let spec = JoinSpec::new(node, join, &setup.context)?;
         let is_key_set = spec.needs_only_keys()
@@ -64,33 +61,36 @@ impl Builder {
             held: setup.memory.reservation(),
             resident: PARTITIONS,
             splitter: None,
-            filters: None,
         };
-        let filters = join.runtime_filters.clone();
+        let collector =
+            |filter: &RuntimeFilter| FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory);
+        let filters = join.runtime_filters.iter().map(collector).collect();
         let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &spec, &setup.context);
-        let gatherers = filters.iter().map(gatherer).collect::<Result<_>>()?;
+        let gatherers = join.runtime_filters.iter().map(gatherer).collect::<Result<_>>()?;
         let collected = Arc::new(Mutex::new(collected));
-        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, sites, collected })
+        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, filter_bytes, gatherers, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
+        let writer = |(collector, gatherer): (&FilterCollector, &Gatherer)| {
+            collector.writer(gatherer.empty_filter(self.filter_bytes))
+        };
         Box::new(BuildWriter {
             spec: self.spec.clone(),
             memory: self.memory.clone(),
             collected: self.collected.clone(),
             gatherers: self.gatherers.clone(),
-            filters: self.gatherers.iter().map(Gatherer::empty_filter).collect(),
-            filters_held: self.memory.reservation(),
+            filters: self.filters.iter().zip(self.gatherers.iter()).map(writer).collect(),
         })
     }
 
     /// Call it when every writer has finished.
-    pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
-        let Self { spec, memory, filters, sites, collected, .. } = self;
+    pub fn finish(self) -> Result<(Built, Vec<FilterCollector>)> {
+        let Self { spec, memory, filters, collected, .. } = self;
         let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
         collected.flush(&spec)?;
         collected.fit(&spec, &memory)?;
-        let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
+        let Collected { key_set, rows, held, resident, splitter, .. } = collected;
         debug_assert!(key_set.is_none() || rows.rows() == 0, "a key set must stand for all of the build rows");
         let table = match key_set {
             Some(set) => Table::of_key_set(set, held),
@@ -98,8 +98,6 @@ impl Builder {
         };
         let probe_files = || PartitionFiles::new(0, &memory);
         let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
-        let local = |(plan, builder)| LocalFilter::new(plan, builder, sites, &memory);
-        let filters = filters.into_iter().zip(gathered.into_iter().flatten()).map(local).collect();
         Ok((Built { spec, memory, table: Arc::new(table), spilled }, filters))
     }
 }
@@ -167,8 +165,7 @@ struct BuildWriter {
     memory: Account,
     collected: Arc<Mutex<Collected>>,
     gatherers: Arc<[Gatherer]>,
-    filters: Vec<KeyFilterBuilder>,
-    filters_held: Reservation,
+    filters: Vec<FilterWriter>,
 }
 
 impl Writer for BuildWriter {
@@ -188,20 +185,14 @@ impl Writer for BuildWriter {
             }
             let batch = compact(&arranged)?;
             for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
-                filter.insert(&gatherer.values(&batch));
+                filter.insert(&gatherer.values(&batch))?;
             }
-            self.filters_held.require(self.filters.iter().map(KeyFilterBuilder::held_bytes).sum())?;
             self.collected.lock().push(&self.spec, &self.memory, batch)?;
         }
         Ok(())
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        let mine = self.filters.into_iter();
-        match &mut self.collected.lock().filters {
-            Some(others) => others.iter_mut().zip(mine).for_each(|(others, mine)| others.merge(mine)),
-            none => *none = Some(mine.collect()),
-        }
-        Ok(())
+        self.filters.into_iter().try_for_each(FilterWriter::finish)
     }
 }

@@ -19,6 +19,7 @@ mod key_set;
 mod keys;
 mod lines;
 mod pairs;
+mod prefilter;
 mod probe;
 mod spec;
 mod spill;
@@ -33,7 +34,9 @@ use model::{Batch, Result};
 
 pub use self::build::Builder;
 pub use self::emptiness::is_empty_everywhere;
-pub use self::filters::ReadyFilter;
+pub use self::filters::{FilterCollector, ReadyFilter};
+pub use self::gatherer::small_filter_bytes;
+pub use self::prefilter::{PrefilterWriter, apply_filter};
 use self::probe::Prober;
 use self::spec::JoinSpec;
 use self::spill::{PartitionFiles, Splitter};

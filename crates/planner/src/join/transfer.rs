@@ -1,0 +1,117 @@
+//! Predicate transfer: thins a join's build side by the keys of its probe side.
+//!
+//! A build side is complete before its probe side starts, so the join's own filters pass only one way. Where the probe
+//! side's keys are selective too, a cheap part of it is run a second time, beforehand, for its keys alone. They make a
+//! filter, which drops build rows before they are moved or held.
+//!
+//! Invariant: the part that is run twice has every key that the probe side will have, apart from NULL. That holds
+//! because it gives the same rows each time, and the joins above it only drop rows, repeat them or extend them with NULLs.
+
+use std::rc::Rc;
+
+use model::{MotionId, Rule};
+use plan::physical::{FilterBasis, JoinKey, JoinKind, Operator, Prefilter, RuntimeFilter};
+
+use super::is_within;
+use super::placement::{FilterSite, Placement};
+use super::search::{Candidate, CandidateId, Search, Step};
+use super::split::Split;
+use crate::cost::{self, Volume};
+use crate::locus::Sites;
+use crate::path::Path;
+
+/// Estimates are rough, so a transfer must be expected to save this many times what it costs.
+const LEAST_RETURN: f64 = 1.5;
+
+/// A part of a probe side, and the positions of the join's keys that it is to make a filter of.
+pub struct Transfer<'a> {
+    pub source: &'a Candidate,
+    keys: Vec<usize>,
+}
+
+/// The transfer that saves most, if any pays. The caller checks that unmatched build rows may be dropped.
+pub fn best<'a>(
+    search: &'a Search,
+    split: &Split,
+    placement: &Placement,
+    inputs: [CandidateId; 2],
+    build: usize,
+) -> Option<Transfer<'a>> {
+    let placer = &search.placer;
+    let built = search.candidate(inputs[build]);
+    if built.locus.sites != Sites::Spread || !placer.is_enabled(Rule::PredicateTransfer) {
+        return None;
+    }
+    let share = placer.cluster.share(Sites::Spread);
+    let volume = Volume { rows: built.rows, width: search.entry(built.set).width };
+    let motion = placer.cluster.motion_cost(Sites::Spread, placement.moves[build], volume, share, 0.0);
+    // Of a row that is dropped only the key is read, so about half of the cost of making it is saved too.
+    let at_stake = built.cost / 2.0 + motion + cost::hash_join(volume.times(share), volume.times(0.0));
+    let mut found: Option<(f64, Transfer)> = None;
+    let mut parts = vec![inputs[1 - build]];
+    while let Some(part) = parts.pop() {
+        let source = search.candidate(part);
+        match source.step {
+            Step::Leaf(_) => {}
+            Step::EarlyAggregate { input, .. } => parts.push(input),
+            Step::Join { inputs, .. } => parts.extend(inputs),
+        }
+        if source.is_aggregated || source.locus.sites != Sites::Spread {
+            continue;
+        }
+        let has_key = |key: &usize| {
+            let operand = split.keys()[*key].operands[1 - build];
+            is_within(operand.relations, source.set)
+                && is_repeatable(&operand.expr)
+                && operand.expr.is_null_when(&|_| true)
+        };
+        for (keys, kept) in placer.runtime_filters(split, 1 - build, source.rows, FilterSite::Scan) {
+            let price = source.cost + cost::transfer(source.rows * share, built.rows * share);
+            let gain = (1.0 - kept) * at_stake - LEAST_RETURN * price;
+            let is_best = found.as_ref().map_or(gain > 0.0 || placer.forces_transfers(), |(best, _)| gain > *best);
+            if is_best && keys.iter().all(has_key) {
+                found = Some((gain, Transfer { source, keys }));
+            }
+        }
+    }
+    found.map(|(_, transfer)| transfer)
+}
+
+impl Transfer<'_> {
+    /// Puts the filter on `built`, the build side before it moves, unless `source` must not be run twice.
+    pub fn apply(self, split: &Split, build: usize, built: Path, source: Path) -> Path {
+        if !is_repeatable_path(&source) {
+            return built;
+        }
+        let key = |position: &usize| {
+            let operands = split.keys()[*position].operands;
+            JoinKey { probe: operands[build].expr.clone(), build: operands[1 - build].expr.clone(), nulls_equal: false }
+        };
+        let filter = RuntimeFilter::new(FilterBasis::Keys((0..self.keys.len()).collect()), Some(MotionId::default()));
+        let prefilter = Prefilter { keys: self.keys.iter().map(key).collect(), filter };
+        let locus = built.locus;
+        let rows = built.rows;
+        Path::new(Operator::Prefilter(prefilter), vec![Rc::new(built), Rc::new(source)], locus, rows, 0.0)
+    }
+}
+
+fn is_repeatable(expr: &expr::Expr) -> bool {
+    !expr.is_volatile() && !expr.can_fail()
+}
+
+/// Whether a path gives the same rows each time, and cannot fail on rows that the first run would not have reached.
+fn is_repeatable_path(path: &Path) -> bool {
+    let own = match &path.operator {
+        Operator::Scan(scan) => scan.filters.iter().all(is_repeatable),
+        Operator::Filter(predicate) => is_repeatable(predicate),
+        Operator::Project(exprs) => exprs.iter().all(|(_, expr)| is_repeatable(expr)),
+        Operator::Join(join) => {
+            let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
+            join.kind != JoinKind::Single && keys.chain(&join.residual).all(is_repeatable)
+        }
+        Operator::Motion(_) | Operator::UnionAll { .. } | Operator::CteScan { .. } => true,
+        // This includes a prefilter, so that a chain of transfers cannot double the plan at each join.
+        _ => false,
+    };
+    own && path.inputs.iter().all(|input| is_repeatable_path(input))
+}
