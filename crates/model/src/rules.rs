@@ -172,6 +172,8 @@ pub enum Rule {
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
+    PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.
     BuildSideReordering,
     /// Leaves a join's probe side unread when its build side is empty.

@@ -337,6 +337,11 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+SET ledgerline.force_spill = on;
+-- fires: partitioned_hash_join
+SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
+-- does not fire: partitioned_hash_join
+SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
 -- fires: build_side_reordering
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: build_side_reordering

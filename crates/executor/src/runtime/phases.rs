@@ -20,6 +20,8 @@
 //! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
 //!   before have finished. The argument above then holds for the earliest input that some site has not finished.
 //! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
+//! - The workers of a partitioned join wait for each other at the end of its probe side. Those that are still busy
+//!   need nothing from those that wait, since any worker of a pipeline can take its next batch.
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
 //! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it. All sites then
 //!   have the same filter, so all or none go on to enlarge it, by the same tree.

@@ -1,6 +1,8 @@
 //! Collects a join's build side, in memory for as long as the broker lends it.
 //!
-//! When it does not, half of the partitions that are still in memory go to disk, as often as it takes.
+//! When it does not, or when a look-up in the table would mostly wait for memory, all rows are split into partitions
+//! to be joined later. That costs a copy of the probe side too. So if that side is much the larger, only half of the
+//! partitions that are still resident are put off, as often as it takes.
 //!
 //! Invariant: every row reaches the run-time filters before it is kept or spilled, so they cover both.
 
@@ -14,14 +16,19 @@ use plan::physical::{Node, Operator, RuntimeFilter};
 use super::filters::{FilterCollector, FilterWriter};
 use super::gatherer::Gatherer;
 use super::key_set::KeySet;
+use super::partitions::{Partitions, Splitter, fan_out};
 use super::spec::JoinSpec;
-use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
+use super::spill::{CHUNK_BYTES, PartitionedJoin};
 use super::table::{BuildRows, Table};
 use super::{Built, Spilled, keys};
 use crate::operator::{Setup, Writer};
 use crate::rowset::spool::compact;
 
 const FIRST_THINNING: usize = 1 << 16;
+/// In a larger hash table, a look-up costs more than partitioning the row does.
+const LARGEST_UNPARTITIONED_BYTES: usize = 8 << 20;
+/// With this many probe rows for each build row, partitioning them all is a last resort.
+const MANY_PROBES: f64 = 8.0;
 
 pub struct Builder {
     spec: Arc<JoinSpec>,
@@ -39,7 +46,11 @@ struct Collected {
     /// If only keys matter, repeats are dropped when there are this many rows.
     thin_at: usize,
     held: Reservation,
-    /// The partitions below this number are in memory.
+    /// The planner's estimate for this site.
+    expected_rows: usize,
+    /// Whether all rows may be partitioned at once, even if some would fit in memory.
+    may_partition: bool,
+    /// The partitions below this number are in `rows`.
     resident: usize,
     /// Present once something has been spilled.
     splitter: Option<Splitter>,
@@ -59,7 +70,10 @@ impl Builder {
             rows: BuildRows::new(&spec),
             thin_at: if spec.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
             held: setup.memory.reservation(),
-            resident: PARTITIONS,
+            expected_rows: node.inputs[1].estimated_rows as usize / sites,
+            // A join on one site may be in a recursion, whose rounds can share only a table that is whole.
+            may_partition: sites > 1 && !spec.nulls_equal.is_empty() && spec.probes_per_row < MANY_PROBES,
+            resident: 0,
             splitter: None,
         };
         let collector =
@@ -96,8 +110,8 @@ impl Builder {
             Some(set) => Table::of_key_set(set, held),
             None => rows.into_table(&spec, held)?,
         };
-        let probe_files = || PartitionFiles::new(0, &memory);
-        let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
+        let partitions = splitter.map(|splitter| PartitionedJoin::new(splitter.into_partitions(), &memory));
+        let spilled = partitions.map(|partitions| Spilled { resident, partitions: Arc::new(partitions) });
         Ok((Built { spec, memory, table: Arc::new(table), spilled }, filters))
     }
 }
@@ -143,11 +157,16 @@ impl Collected {
     fn fit(&mut self, spec: &JoinSpec, memory: &Account) -> Result<()> {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
+        let may_partition = self.may_partition && spec.rules.is_enabled(Rule::PartitionedHashJoin);
+        must_yield |= may_partition && self.held.size() > LARGEST_UNPARTITIONED_BYTES && self.rows.needs_hashing(spec);
         while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(spec, &mut self.held)) {
-            self.resident = if spec.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
             if self.splitter.is_none() {
-                self.splitter = Some(Splitter::new(PartitionFiles::new(0, memory), memory)?);
+                let growth = (self.expected_rows / self.rows.rows()).max(2);
+                self.resident = fan_out(self.rows.table_bytes(spec).saturating_mul(growth));
+                self.splitter = Some(Splitter::new(Partitions::new(self.resident, 0, memory), memory)?);
             }
+            let is_all = spec.nulls_equal.is_empty() || may_partition && spec.rules.try_fire(Rule::PartitionedHashJoin);
+            self.resident = if is_all { 0 } else { self.resident / 2 };
             let batches = std::mem::replace(&mut self.rows, BuildRows::new(spec)).into_batches();
             batches.into_iter().try_for_each(|batch| self.route(spec, batch))?;
             self.flush(spec)?;

@@ -26,13 +26,20 @@ const FEW_ROWS: usize = 8192;
 /// Counts one column's pieces as they are collected, and keeps text in one vocabulary for as long as that can be done.
 pub struct Collecting {
     vocabulary: Option<Vocabulary>,
+    /// Whether an earlier table of this join found too many values in it to number.
+    pub was_varied: bool,
     coded_bytes: usize,
     flat_bytes: usize,
 }
 
 impl Collecting {
-    pub fn new(layout: Layout) -> Self {
-        Self { vocabulary: (layout == Layout::Text).then(Vocabulary::default), coded_bytes: 0, flat_bytes: 0 }
+    pub fn new(layout: Layout, was_varied: bool) -> Self {
+        let vocabulary = (layout == Layout::Text && !was_varied).then(Vocabulary::default);
+        Self { vocabulary, was_varied, coded_bytes: 0, flat_bytes: 0 }
+    }
+
+    pub fn has_vocabulary(&self) -> bool {
+        self.vocabulary.is_some()
     }
 
     /// Returns the piece as it is to be held.
@@ -94,14 +101,14 @@ pub enum Meaning {
 }
 
 impl BuildColumn {
-    pub fn new(column: ArrayRef, is_read_often: bool) -> Self {
+    pub fn new(column: ArrayRef, is_read_often: bool, is_varied: bool) -> Self {
         let narrowed = match Layout::of(&column) {
             Layout::Text if let Some(text) = TextDictionary::of(&column) => {
                 assert!(text.values().len() <= 1 << u16::BITS, "only small dictionaries are kept");
                 let codes = text.keys().values().iter().map(|&key| key as u16).collect();
                 Some((codes, Meaning::Text(text.share_values())))
             }
-            Layout::Text => number_strings(&column),
+            Layout::Text if !is_varied => number_strings(&column),
             Layout::I32 | Layout::I64 if is_read_often && column.len() > FEW_ROWS => measure_from_least(&column),
             _ => None,
         };

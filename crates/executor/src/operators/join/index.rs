@@ -51,6 +51,10 @@ fn choose(span: u64, rows: usize) -> (Form, usize) {
 }
 
 impl Index {
+    pub fn is_hashed_for(span: u64, rows: usize) -> bool {
+        matches!(choose(span, rows), (Form::Hashed, _))
+    }
+
     pub fn bytes_for(span: u64, rows: usize) -> usize {
         match choose(span, rows) {
             (Form::Direct, length) => length * size_of::<u32>(),

@@ -2,13 +2,14 @@
 //!
 //! The build side is collected (`build`) and becomes a `table`. There each row's key is reduced to one 64-bit code
 //! (`keys`), and an `index` maps codes to groups of rows with equal keys. Workers then `probe` the table with whole
-//! batches. If the build side does not fit, some partitions of both sides go to disk, and the last worker to
-//! finish joins them afterwards (`spill`).
+//! batches. If the build side does not fit in memory, or is far too large for the cache, both sides are split into
+//! `partitions`, and the workers join those afterwards, one at a time (`spill`).
 //!
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
 //! a complete join by itself, whatever its kind.
 
 mod band;
+mod barrier;
 mod build;
 mod columns;
 mod emptiness;
@@ -19,6 +20,7 @@ mod key_set;
 mod keys;
 mod lines;
 mod pairs;
+mod partitions;
 mod prefilter;
 mod probe;
 mod spec;
@@ -26,25 +28,26 @@ mod spill;
 mod table;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::AcqRel};
 
 use futures::TryStreamExt;
 use memory::Account;
 use model::{Batch, Result};
 
+use self::barrier::Ticket;
 pub use self::build::Builder;
 pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::{FilterCollector, ReadyFilter};
 pub use self::gatherer::small_filter_bytes;
+use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
 use self::probe::Prober;
 use self::spec::JoinSpec;
-use self::spill::{PartitionFiles, Splitter};
+use self::spill::PartitionedJoin;
 use self::table::Table;
 use crate::stream::{self, Output, Rows};
 
 /// What a join needs in order to finish by spilling: a buffer to partition through, and a chunk of its build side.
-pub const MINIMUM_BYTES: usize = spill::BUFFER_BYTES + spill::CHUNK_BYTES;
+pub const MINIMUM_BYTES: usize = partitions::BUFFER_BYTES + spill::CHUNK_BYTES;
 
 /// A join whose build side is complete.
 pub struct Built {
@@ -59,8 +62,7 @@ pub struct Built {
 struct Spilled {
     /// The partitions below this number are in memory.
     resident: usize,
-    build: Arc<PartitionFiles>,
-    probe: Arc<PartitionFiles>,
+    partitions: Arc<PartitionedJoin>,
 }
 
 impl Built {
@@ -76,29 +78,29 @@ impl Built {
 }
 
 pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
-    let workers_left = Arc::new(AtomicUsize::new(input.len()));
-    let worker = |rows| {
+    let tickets = barrier::tickets(input.len());
+    let worker = |(number, (rows, mut ticket)): (usize, (Rows, Ticket))| {
         let built = built.clone();
-        let workers_left = workers_left.clone();
-        stream::generate(|output| async move {
+        stream::generate(move |output| async move {
             probe_resident(&built, rows, &output).await?;
-            // A worker that fails or is dropped never counts down, so no row is wrongly reported as unmatched.
-            if workers_left.fetch_sub(1, AcqRel) > 1 {
-                return Ok(());
+            let is_last = ticket.arrive();
+            if is_last {
+                probe::emit_build_rows(&built.spec, &built.table, &output).await?;
             }
-            probe::emit_build_rows(&built.spec, &built.table, &output).await?;
+            let Some(Spilled { partitions, .. }) = built.spilled.clone() else { return Ok(()) };
             let spec = built.spec.clone();
             let memory = built.memory.clone();
-            let spilled = built.spilled.clone();
-            // The spilled partitions need the table's memory.
+            // The other partitions need the table's memory.
             drop(built);
-            match spilled {
-                Some(spilled) => spill::join_partitions(&spec, &memory, &spilled.build, &spilled.probe, &output).await,
-                None => Ok(()),
+            if is_last {
+                ticket.open();
+            } else if !(ticket.wait().await && partitions.has_room_for(number + 2, &memory)) {
+                return Ok(());
             }
+            partitions.join(&spec, &memory, &output).await
         })
     };
-    input.into_iter().map(worker).collect()
+    input.into_iter().zip(tickets).enumerate().map(worker).collect()
 }
 
 async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
@@ -111,7 +113,7 @@ async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Resul
         }
         return Ok(());
     };
-    let mut splitter = Splitter::new(spilled.probe.clone(), &built.memory)?;
+    let mut splitter = Splitter::new(spilled.partitions.probe.clone(), &built.memory)?;
     loop {
         let next = next_arranged(built, &mut rows, &mut pending).await?;
         if let Some(batch) = &next {

@@ -1,5 +1,7 @@
 //! What a join's plan says, turned into positions and compiled expressions.
 
+use std::sync::atomic::AtomicBool;
+
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::batch::comparable;
@@ -23,6 +25,9 @@ pub struct JoinSpec {
     pub outputs: Vec<JoinOutput>,
     /// The columns with which an arranged batch of build rows begins.
     pub build_payload: Vec<ColumnId>,
+    /// For each column of an arranged batch of build rows: whether a table has found too many values in it to number.
+    /// The tables of other partitions then do not try.
+    pub is_varied: Vec<AtomicBool>,
     /// How many rows are expected to probe for each one that is built.
     pub probes_per_row: f64,
     pub rules: Rules,
@@ -67,14 +72,16 @@ impl JoinSpec {
         // These two keep track of whole groups instead.
         let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
         let banded = banded.filter(|_| context.rules.is_enabled(Rule::BandJoin));
+        let build_side = Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?;
         Ok(Self {
+            is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
             probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
-            build: Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?,
+            build: build_side,
             nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
             residual: join.residual.as_ref().map(compile).transpose()?,
             outputs: node.columns.iter().map(|column| source(column.id)).collect::<Result<_>>()?,

@@ -4,12 +4,13 @@
 //! another seed, so a probe row is compared with one row of its group rather than with each.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
+use model::vocabulary::MOST_WORDS;
 use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
@@ -81,10 +82,11 @@ impl BuildRows {
 
     pub fn new(spec: &JoinSpec) -> Self {
         let extents = spec.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
+        let columns = spec.build.layouts.iter().zip(&spec.is_varied);
         Self {
             batches: Vec::new(),
             rows: 0,
-            columns: spec.build.layouts.iter().copied().map(Collecting::new).collect(),
+            columns: columns.map(|(&layout, is_varied)| Collecting::new(layout, is_varied.load(Relaxed))).collect(),
             extents: extents.collect(),
         }
     }
@@ -115,6 +117,11 @@ impl BuildRows {
         // Before there is an index, each column in turn is held twice while its pieces are joined.
         let columns = || self.columns.iter().map(Collecting::bytes);
         columns().sum::<usize>() + columns().fold(index, usize::max)
+    }
+
+    /// Whether a table of these rows would be a hash table, whose entries lie in no useful order.
+    pub fn needs_hashing(&self, spec: &JoinSpec) -> bool {
+        Index::is_hashed_for(indexed_span(&Coding::choose(&self.extents, &spec.nulls_equal), spec), self.rows)
     }
 
     /// Asks for [`Self::table_bytes`].
@@ -153,6 +160,10 @@ impl BuildRows {
 
     pub fn into_table(self, spec: &JoinSpec, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
+        let was_varied: Vec<bool> = self.columns.iter().map(|column| column.was_varied).collect();
+        for (column, is_varied) in self.columns.iter().zip(&spec.is_varied).skip(spec.build.payload_columns()) {
+            is_varied.fetch_or(!column.has_vocabulary(), Relaxed);
+        }
         let Grouped { whole, keys, coding, mut index, mut members } = self.group(spec)?;
         if rows > 0 && !spec.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
             spec.rules.record(Rule::PerfectHashJoin);
@@ -169,7 +180,14 @@ impl BuildRows {
             _ => None,
         };
         let is_read_often = spec.probes_per_row >= OFTEN;
-        let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
+        let mut columns: Vec<_> = payload
+            .into_iter()
+            .zip(was_varied)
+            .map(|(column, is_varied)| BuildColumn::new(column, is_read_often, is_varied))
+            .collect();
+        for (column, is_varied) in columns.iter().zip(&spec.is_varied) {
+            is_varied.fetch_or(rows > 2 * MOST_WORDS && matches!(column, BuildColumn::Text { .. }), Relaxed);
+        }
         // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
         if is_read_often
             && spec.rules.is_enabled(Rule::BuildSideReordering)
