@@ -91,3 +91,9 @@ JOIN shipper s ON s.shipper_id = i.shipper_id
 WHERE i.billed > coalesce(p.amount, 0)
 GROUP BY 1, 2, 3
 ORDER BY 1, 2, 3;
+-- name: or_left
+SELECT count(*), count(p.lot) FROM (SELECT * FROM entry WHERE lot < 2) e
+LEFT JOIN (SELECT * FROM posting WHERE lot < 4) p ON p.document = e.document OR p.sparse = e.sparse + 1000003;
+-- name: or_anti
+SELECT count(*) FROM entry e
+WHERE lot < 2 AND NOT EXISTS (SELECT FROM posting p WHERE p.lot < 4 AND (p.token = e.token OR p.posting_id = e.shipment_id));

@@ -168,6 +168,8 @@ pub enum Rule {
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
     BandJoin,
+    /// Looks up a join on one key or another in an index for each, instead of trying every pair.
+    DisjunctiveJoin,
     /// Holds the build side of a semi, anti or mark join on one integer as a bitmap.
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.

@@ -5,6 +5,7 @@
 
 mod columns;
 mod copy;
+mod disjunction;
 mod format;
 mod grid;
 pub mod logical;
@@ -15,6 +16,7 @@ mod window;
 
 pub use columns::Columns;
 pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
+pub use disjunction::keys_of_arms;
 pub use grid::{Grid, MotionPeers};
 pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(24) {
+        let body = match dice.below(25) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -147,6 +147,23 @@ impl Scope<'_> {
             22 => {
                 let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
                 format!("{LOOKUP_STARTS} {id}, ({lookup}) FROM {from} WHERE {id} < 40 {LOOKUP_ENDS}")
+            }
+            23 => {
+                let arm = || {
+                    let more = dice.clause(25, || format!("AND {}", scope.condition()));
+                    format!("{} = {} {more}", key(), dice.pick(&few.columns[..3]).sql)
+                };
+                let either = format!("({} OR {} {})", arm(), arm(), dice.clause(30, || format!("OR {}", arm())));
+                match dice.pick(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "EXISTS", "NOT EXISTS"]) {
+                    join if join.ends_with("JOIN") => {
+                        format!("{id}, {few_id} FROM {from} {join} {} ON {either}{filter}", few.sql)
+                    }
+                    test => format!(
+                        "{id}, {} FROM {from} WHERE {test} (SELECT FROM {} WHERE {either}) {and}",
+                        key(),
+                        few.sql
+                    ),
+                }
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

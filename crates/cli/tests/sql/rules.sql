@@ -329,6 +329,10 @@ SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
 SELECT fact.id, dim.id FROM fact JOIN dim ON k BETWEEN low AND high WHERE fact.id < 3000;
 -- does not fire: band_join
 SELECT count(*) FROM tiny JOIN dim ON a < low OR b > high;
+-- fires: disjunctive_join
+SELECT count(*), count(x.id), sum(dim.id) FROM (SELECT * FROM fact WHERE id < 3000) x LEFT JOIN dim ON x.sparse = dim.low OR x.k = dim.id;
+-- does not fire: disjunctive_join
+SELECT dim.id, a FROM dim LEFT JOIN tiny ON id = a OR grp < b;
 -- fires: bitmap_semi_join
 SELECT count(*) FROM fact WHERE k IN (SELECT low FROM dim);
 -- does not fire: bitmap_semi_join

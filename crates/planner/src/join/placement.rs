@@ -240,6 +240,16 @@ impl Placer {
         offer(Placement { keys: even.map_or(all, |key| key..key + 1).take(MAX_KEYS).collect(), ..both });
     }
 
+    /// The fraction of the pairs with equal keys that are tried. A join on one key or another looks its matches up.
+    pub fn fraction_of_pairs_tried(&self, graph: &Graph, split: &Split) -> f64 {
+        if !split.keys().is_empty() || !self.is_enabled(Rule::DisjunctiveJoin) {
+            return 1.0;
+        }
+        let is_over = |side: usize| move |expr: &Expr| is_within(graph.relations_of(expr), split.sets[side]);
+        let has_keys = |it: &&&Condition| plan::keys_of_arms(&it.expr, is_over(LEFT), is_over(RIGHT)).is_some();
+        split.residual.iter().find(has_keys).map_or(1.0, |condition| condition.selectivity)
+    }
+
     /// Whether the probe rows that match nothing may be dropped early.
     fn may_filter(&self, split: &Split, build: usize, rule: Rule) -> bool {
         let drops_unmatched_probes = match split.kind {

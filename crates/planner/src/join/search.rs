@@ -156,6 +156,7 @@ impl<'a> Search<'a> {
             JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
             _ => split.size(input_rows).pairs,
         };
+        let pairs = pairs * self.placer.fraction_of_pairs_tried(self.graph, &split);
         let filtering = [LEFT, RIGHT].map(|build| self.placer.filtering(&split, build, input_rows[build]));
         let work = Work { pairs, rows, filtering };
 

@@ -12,6 +12,7 @@ mod band;
 mod barrier;
 mod build;
 mod columns;
+mod disjunction;
 mod emptiness;
 mod filters;
 mod gatherer;

@@ -61,7 +61,7 @@ impl Candidates {
 /// The members of large groups that had no match when this worker last looked. Without it, a right semi or anti
 /// join with a residual would try every pair of a hot key, long after the first few had settled nearly all.
 pub struct Unmatched {
-    /// By where the group starts among the members.
+    /// By the address of the group's members, which the table keeps in one place.
     groups: HashMap<usize, Vec<u32>>,
     held: Reservation,
 }
@@ -76,11 +76,11 @@ impl Unmatched {
     }
 
     /// `None` if the group is not tracked, because it is small or because there is no memory for it.
-    pub fn take(&mut self, group: usize, members: &[u32], matched: &[AtomicBool]) -> Option<Vec<u32>> {
+    pub fn take(&mut self, members: &[u32], matched: &[AtomicBool]) -> Option<Vec<u32>> {
         if members.len() < Self::LARGE_GROUP {
             return None;
         }
-        let mut open = self.groups.remove(&group).or_else(|| {
+        let mut open = self.groups.remove(&members.as_ptr().addr()).or_else(|| {
             let bytes = self.held.size() + size_of_val(members) + Self::ENTRY_BYTES;
             let is_granted = self.held.try_resize(bytes) || bytes <= CHUNK_BYTES && self.held.require(bytes).is_ok();
             is_granted.then(|| members.to_vec())
@@ -89,7 +89,7 @@ impl Unmatched {
         Some(open)
     }
 
-    pub fn put_back(&mut self, group: usize, open: Option<Vec<u32>>) {
-        self.groups.extend(open.map(|open| (group, open)));
+    pub fn put_back(&mut self, members: &[u32], open: Option<Vec<u32>>) {
+        self.groups.extend(open.map(|open| (members.as_ptr().addr(), open)));
     }
 }

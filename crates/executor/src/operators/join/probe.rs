@@ -18,6 +18,7 @@ use model::copying::take;
 use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
+use super::disjunction::without_repeats;
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::spec::{JoinOutput, JoinSpec};
@@ -38,11 +39,20 @@ pub struct Prober<'a> {
     /// For each row of the last batch, if the kind of join needs to know.
     matched: Vec<bool>,
     unmatched: Unmatched,
+    /// While a disjunction's arms are tried: the groups of the batch's rows in those that have been.
+    earlier_arms: Vec<Vec<u32>>,
 }
 
 impl<'a> Prober<'a> {
     pub fn new(spec: &'a JoinSpec, table: &'a Table, memory: &Account) -> Self {
-        Self { spec, table, codes: Vec::new(), matched: Vec::new(), unmatched: Unmatched::new(memory) }
+        Self {
+            spec,
+            table,
+            codes: Vec::new(),
+            matched: Vec::new(),
+            unmatched: Unmatched::new(memory),
+            earlier_arms: Vec::new(),
+        }
     }
 
     /// Joins an arranged batch. When the build side comes in chunks, `earlier` says which rows have matched in other
@@ -64,6 +74,17 @@ impl<'a> Prober<'a> {
         match &self.table.members {
             _ if self.spec.needs_only_keys() => {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
+            }
+            _ if let (Some(disjunction), Some(indexes)) = (&self.spec.disjunction, &self.table.arms)
+                && let Some(arms) =
+                    disjunction.find(indexes, &Batch::new(self.payload(batch).to_vec(), batch.rows())) =>
+            {
+                self.spec.rules.record(Rule::DisjunctiveJoin);
+                for (groups, index) in arms.into_iter().zip(indexes) {
+                    self.expand(batch, &groups, &index.starts, &index.members, output).await?;
+                    self.earlier_arms.push(groups);
+                }
+                self.earlier_arms.clear();
             }
             Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
             members if is_last_chunk && earlier.is_none() && self.can_pad_in_place(batch) => {
@@ -134,12 +155,12 @@ impl<'a> Prober<'a> {
         if matches!(self.spec.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
             // A build row's first match settles it, so each probe row meets only those that have none yet.
             for (row, span) in spans {
-                let open = self.unmatched.take(span.start, &members[span.clone()], &self.table.matched);
+                let open = self.unmatched.take(&members[span.clone()], &self.table.matched);
                 let mut rest = open.as_deref().unwrap_or(&members[span.clone()]);
                 while let Some(pairs) = candidates.fill(row, &mut rest) {
                     self.offer(batch, pairs, widest_probe_row, output).await?;
                 }
-                self.unmatched.put_back(span.start, open);
+                self.unmatched.put_back(&members[span], open);
             }
             return self.offer(batch, candidates.take(), widest_probe_row, output).await;
         }
@@ -180,6 +201,10 @@ impl<'a> Prober<'a> {
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
         let table = self.table;
+        let pairs = match &table.arms {
+            Some(indexes) if !self.earlier_arms.is_empty() => without_repeats(pairs, indexes, &self.earlier_arms),
+            _ => pairs,
+        };
         let payload = self.payload(batch);
         let mut done = 0;
         let mut most = usize::MAX;

@@ -9,6 +9,7 @@ use model::{Batch, Layout, Result, Rule, Rules};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
+use super::disjunction::Disjunction;
 use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, BatchSizeCheck};
 
@@ -22,6 +23,8 @@ pub struct JoinSpec {
     pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
     /// The part of the residual that can be looked up.
     pub band: Option<Band>,
+    /// The same for a join without keys, which then has no band.
+    pub disjunction: Option<Disjunction>,
     pub outputs: Vec<JoinOutput>,
     /// The columns with which an arranged batch of build rows begins.
     pub build_payload: Vec<ColumnId>,
@@ -69,14 +72,21 @@ impl JoinSpec {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
             Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
         };
+        let disjunction = match &join.residual {
+            Some(residual) if join.keys.is_empty() && context.rules.is_enabled(Rule::DisjunctiveJoin) => {
+                Disjunction::of(residual, &ids(&probe), &ids(&build), context)?
+            }
+            _ => None,
+        };
         // These two keep track of whole groups instead.
         let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
-        let banded = banded.filter(|_| context.rules.is_enabled(Rule::BandJoin));
+        let banded = banded.filter(|_| disjunction.is_none() && context.rules.is_enabled(Rule::BandJoin));
         let build_side = Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?;
         Ok(Self {
             is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
+            disjunction,
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),

@@ -15,6 +15,7 @@ use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
 use super::columns::{BuildColumn, Collecting};
+use super::disjunction::ArmIndex;
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
@@ -49,6 +50,8 @@ pub struct Table {
     pub members: Members,
     /// Present if the join has a band, and there was memory for it.
     pub bounds: Option<Bounds>,
+    /// Present if the join has a disjunction, and its keys could be computed.
+    pub arms: Option<Vec<ArmIndex>>,
     /// The build side's payload.
     pub columns: Vec<BuildColumn>,
     /// Kept only to confirm hashed matches.
@@ -114,6 +117,7 @@ impl BuildRows {
         let span = indexed_span(&Coding::choose(&self.extents, &spec.nulls_equal), spec);
         // Each row's group while the table is built, and its place among the members.
         let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
+        let index = index + spec.disjunction.as_ref().map_or(0, |disjunction| disjunction.bytes_for(self.rows));
         // Before there is an index, each column in turn is held twice while its pieces are joined.
         let columns = || self.columns.iter().map(Collecting::bytes);
         columns().sum::<usize>() + columns().fold(index, usize::max)
@@ -179,6 +183,8 @@ impl BuildRows {
             }
             _ => None,
         };
+        let disjunction = spec.disjunction.as_ref().filter(|_| rows > 1);
+        let arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
         let is_read_often = spec.probes_per_row >= OFTEN;
         let mut columns: Vec<_> = payload
             .into_iter()
@@ -192,6 +198,7 @@ impl BuildRows {
         if is_read_often
             && spec.rules.is_enabled(Rule::BuildSideReordering)
             && keys.is_empty()
+            && arms.is_none()
             && !spec.tracks_build_rows()
             && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
             && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
@@ -204,10 +211,11 @@ impl BuildRows {
         let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
         let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
         let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
-        let bounds_bytes = bounds.as_deref().map_or(0, size_of_val);
-        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + bounds_bytes)?;
+        let arms_bytes = disjunction.map_or(0, |disjunction| disjunction.bytes_for(rows));
+        let residual_bytes = bounds.as_deref().map_or(0, size_of_val) + arms_bytes;
+        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + residual_bytes)?;
         let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
-        Ok(Table { coding, index, members, bounds, columns, keys, rows, widest_row, matched, _held: held })
+        Ok(Table { coding, index, members, bounds, arms, columns, keys, rows, widest_row, matched, _held: held })
     }
 }
 
@@ -224,6 +232,22 @@ fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, spec: &JoinSpec) -
     spec.build.layouts.iter().zip(columns).map(column).collect()
 }
 
+/// Lists the rows by group. Group `g` is `rows[starts[g]..starts[g + 1]]` of the pair `(starts, rows)` that it returns.
+pub fn members_by_group(group_of: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>) {
+    let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
+    // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
+    let mut starts = vec![0; groups + 2];
+    members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
+    (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
+    let mut rows = vec![0; starts[groups + 1] as usize];
+    for (&group, row) in members() {
+        let place = &mut starts[group as usize + 1];
+        rows[*place as usize] = row;
+        *place += 1;
+    }
+    (starts, rows)
+}
+
 impl Members {
     fn new(group_of: &[u32], groups: usize, one_is_enough: bool) -> Self {
         let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
@@ -235,16 +259,7 @@ impl Members {
             members().for_each(|(&group, row)| rows[group as usize] = row);
             return Members::One(rows);
         }
-        // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
-        let mut starts = vec![0; groups + 2];
-        members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
-        (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
-        let mut rows = vec![0; starts[groups + 1] as usize];
-        for (&group, row) in members() {
-            let place = &mut starts[group as usize + 1];
-            rows[*place as usize] = row;
-            *place += 1;
-        }
+        let (starts, rows) = members_by_group(group_of, groups);
         Members::Many { starts, rows }
     }
 
@@ -309,6 +324,7 @@ impl Table {
             index,
             members: Members::Identity,
             bounds: None,
+            arms: None,
             columns,
             keys,
             rows,
