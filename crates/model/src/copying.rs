@@ -59,6 +59,19 @@ pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T)
     positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
 }
 
+/// Starts to bring an entry into the cache. The position may be out of bounds.
+#[inline(always)]
+pub fn prefetch<T>(entries: &[T], position: usize) {
+    let entry = entries.as_ptr().wrapping_add(position);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(entry.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = entry;
+}
+
 fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UInt32Array) -> PrimitiveArray<T> {
     let values = look_up(array.values(), positions.values(), |value| value);
     PrimitiveArray::new(values.into(), take_nulls(array.nulls(), positions))

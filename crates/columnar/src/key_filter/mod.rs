@@ -15,6 +15,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
+use model::copying::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::large::{KeptMembers, LargeFilterBuilder};
@@ -29,6 +30,9 @@ const MAX_LISTED: usize = 512;
 const SMALL_BITMAP_WORDS: usize = 4096;
 /// The most words of a bitmap that are looked at to judge one zone.
 const MAX_JUDGED_WORDS: usize = 256;
+/// A Bloom filter with more words than this is not in the cache, so each word is asked for some rows before it is read.
+const CACHED_WORDS: usize = 16 << 10;
+const LOOKAHEAD: usize = 48;
 const BLOOM_BITS_PER_KEY: usize = 16;
 /// A Bloom filter with more of its bits set than this lets too much through to be worth testing.
 const MAX_FILL: f64 = 0.65;
@@ -328,6 +332,18 @@ impl KeyFilter {
                     (word <= last) & (words[word.min(last)] >> (member & 63) & 1 == 1)
                 })
             }
+            Members::Bloom(words) if words.len() > CACHED_WORDS => {
+                let hashes: Vec<u64> = values.iter().map(|&value| bloom_hash(value.into())).collect();
+                // A loop that does nothing else has many loads in flight at once.
+                let mask = words.len() - 1;
+                let fetch = |(row, &hash): (usize, &u64)| {
+                    prefetch(words, hashes.get(row + LOOKAHEAD).map_or(0, |&ahead| word_of(ahead) & mask));
+                    words[word_of(hash) & mask]
+                };
+                let mut lacking: Vec<u64> = hashes.iter().enumerate().map(fetch).collect();
+                lacking.iter_mut().zip(&hashes).for_each(|(word, &hash)| *word = !*word & bits_of(hash));
+                mask_of(&lacking, |bits| bits == 0)
+            }
             Members::Bloom(words) => mask_of(values, |value| {
                 let (word, bits) = bloom_bits(value.into(), words.len());
                 words[word] & bits == bits
@@ -362,8 +378,20 @@ impl Members {
                 members.for_each(|member| words[((member >> 6) - *first_word) as usize] |= 1 << (member & 63));
             }
             Members::Bloom(words) => {
-                let length = words.len();
-                members.map(|member| bloom_bits(member, length)).for_each(|(word, bits)| words[word] |= bits);
+                let mask = words.len() - 1;
+                let mut hashes = members.map(bloom_hash);
+                let mut group = Vec::new();
+                loop {
+                    group.clear();
+                    group.extend(hashes.by_ref().take(1024));
+                    if group.is_empty() {
+                        return;
+                    }
+                    for (row, &hash) in group.iter().enumerate() {
+                        prefetch(words, group.get(row + LOOKAHEAD).map_or(0, |&ahead| word_of(ahead) & mask));
+                        words[word_of(hash) & mask] |= bits_of(hash);
+                    }
+                }
             }
             Members::Any => {}
             Members::None => unreachable!("room was made first"),
@@ -414,10 +442,26 @@ fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {
 /// A member's word, and its bits in that word.
 #[inline]
 fn bloom_bits(member: i64, words: usize) -> (usize, u64) {
+    let hash = bloom_hash(member);
+    (word_of(hash) & (words - 1), bits_of(hash))
+}
+
+#[inline]
+fn bloom_hash(member: i64) -> u64 {
     let product = u128::from(member as u64 ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
-    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+}
+
+/// The low bits of this number a hash's word.
+#[inline]
+fn word_of(hash: u64) -> usize {
+    (hash >> 16) as usize
+}
+
+#[inline]
+fn bits_of(hash: u64) -> u64 {
     let bit = |shift: u32| 1u64 << (hash >> shift & 63);
-    ((hash >> 16) as usize & (words - 1), bit(58) | bit(52) | bit(46) | bit(40))
+    bit(58) | bit(52) | bit(46) | bit(40)
 }
 
 /// The fraction of bits that are set, judged by the first words.

@@ -17,6 +17,7 @@ pub mod tape;
 
 use memory::Reservation;
 use model::Result;
+pub use model::copying::prefetch;
 
 /// Asks to hold `bytes`. Up to `floor`, which an operator needs to make progress, the answer is yes or an error.
 pub fn may_hold(reservation: &mut Reservation, bytes: usize, floor: usize) -> Result<bool> {
@@ -36,16 +37,3 @@ pub fn mix(value: u64) -> u64 {
 
 /// So many rows' worth of scattered cache lines can be asked for, and still be in the first cache when they are used.
 pub const CACHED_ROWS: usize = 256;
-
-/// Starts to bring an entry into the cache. The position may be out of bounds.
-#[inline(always)]
-pub fn prefetch<T>(entries: &[T], position: usize) {
-    let entry = entries.as_ptr().wrapping_add(position);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(entry.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = entry;
-}
