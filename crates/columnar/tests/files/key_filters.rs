@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Int32Array, Int64Array};
 use expr::ColumnId;
-use ledgerline_columnar::{KeyFilter, KeyFilterBuilder};
+use ledgerline_columnar::{KeyFilter, KeyFilterBuilder, LargeFilterBuilder};
 use model::{Layout, Numeric, Type, Value, codec};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
@@ -86,6 +86,32 @@ fn values_that_are_equal_but_spelled_differently_pass() {
         let mut builder = KeyFilterBuilder::new(layout, 4096);
         builder.insert(&key.repeat(layout, 1));
         assert!(builder.finish(1).select(&value.repeat(layout, 1)).value(0));
+    }
+}
+
+#[test]
+fn a_saturated_filter_is_made_again_with_every_key_and_few_others() {
+    // The second set of keys fits a small bitmap at first, and then only a large one.
+    for (spacing, most_false_positives) in [(1_000_003, 4000), (3, 0)] {
+        let keys = |offset: i64| Int64Array::from_iter_values((0..50_000).map(|key| key * spacing + offset));
+        let mut builder = KeyFilterBuilder::new(Layout::I64, 4096).keeping_members(1);
+        let mut overflow = Vec::new();
+        let all = keys(0);
+        for first in (0..all.len()).step_by(500) {
+            builder.insert(&all.slice(first, 500));
+            overflow.extend(builder.take_overflow());
+        }
+        let kept = builder.take_kept().unwrap();
+        let small = builder.finish(1);
+        assert!(small.is_saturated());
+        assert_eq!(overflow.len() as u64 + kept.count(), 50_000);
+        assert!(LargeFilterBuilder::new(&small, 50_000, 4096).is_none());
+        let mut large = LargeFilterBuilder::new(&small, 50_000, 1 << 20).unwrap();
+        large.insert(&overflow);
+        large.insert_kept(&kept);
+        let large = large.finish();
+        assert_eq!(large.select(&all).count_set_bits(), 50_000);
+        assert!(large.select(&keys(1)).count_set_bits() <= most_false_positives);
     }
 }
 

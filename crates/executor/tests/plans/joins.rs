@@ -3,7 +3,7 @@
 use expr::{Column, CompareOp, Expr};
 use ledgerline_executor::Tuning;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Numeric, SegmentId, SqlState, Type, Value};
+use model::{Numeric, Rule, SegmentId, SqlState, Type, Value};
 use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing};
 use rand::prelude::*;
 
@@ -40,6 +40,8 @@ struct Case {
     /// With whether NULLs are equal.
     keys: Vec<(KeyKind, bool)>,
     has_residual: bool,
+    /// Whether it is enough for any one key to be equal, so that the join has no keys of its own.
+    is_on_any_key: bool,
     probe: Vec<Row>,
     build: Vec<Row>,
 }
@@ -68,7 +70,7 @@ impl Case {
                 (!random.random_bool(nulls)).then_some(number)
             })
         });
-        Self { kind, keys, has_residual: random.random_bool(0.4), probe, build }
+        Self { kind, keys, has_residual: random.random_bool(0.4), is_on_any_key: false, probe, build }
     }
 
     fn matches(&self, probe: &Row, build: &Row) -> bool {
@@ -76,7 +78,8 @@ impl Case {
             (Value::Null, Value::Null) => *nulls_equal,
             (a, b) => a.compare(b).is_some_and(|order| order.is_eq()),
         };
-        (KEYS_START..).zip(&self.keys).all(is_equal)
+        let mut keys = (KEYS_START..).zip(&self.keys);
+        (if self.is_on_any_key { keys.any(is_equal) } else { keys.all(is_equal) })
             && (!self.has_residual || probe[1].compare(&build[1]).is_some_and(|order| order.is_eq()))
     }
 
@@ -132,13 +135,21 @@ impl Case {
             JoinKind::Mark(mark) => vec![left[0], left[2], mark],
             _ => vec![left[0], left[2], right[0], right[2]],
         };
-        let join = Join {
+        let mut join = Join {
             kind: self.kind.clone(),
             keys: (KEYS_START..).zip(&self.keys).map(key).collect(),
             residual: self.has_residual.then_some(residual),
             runtime_filters: Vec::new(),
             emptiness_exchange: None,
         };
+        if self.is_on_any_key {
+            let arm = |key: JoinKey| {
+                let operator = if key.nulls_equal { CompareOp::NotDistinct } else { CompareOp::Eq };
+                Expr::Compare(operator, Box::new(key.probe), Box::new(key.build))
+            };
+            let any = Expr::Or(join.keys.drain(..).map(arm).collect());
+            join.residual = Some(Expr::all(join.residual.into_iter().chain([any]).collect()));
+        }
         node(Operator::Join(join), vec![probe, build], columns)
     }
 
@@ -175,14 +186,60 @@ async fn every_kind_agrees_with_nested_loops_in_memory_and_spilled() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_kind_agrees_with_nested_loops_on_one_key_or_another() {
+    let cluster = Cluster::start().await;
+    for (seed, kind) in (0..600).zip(kinds().into_iter().cycle()) {
+        let case = Case { is_on_any_key: true, ..Case::random(&mut StdRng::seed_from_u64(seed), kind) };
+        for tuning in [ROOMY, CRAMPED].into_iter().filter(|_| case.keys.len() > 1) {
+            case.check(&cluster, tuning, &format!("seed {seed}")).await;
+        }
+    }
+}
+
+/// Trying every pair would take hours.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_on_one_key_or_another_does_not_try_every_pair() {
+    let cluster = Cluster::start().await;
+    let everywhere = motion(keyed(400_000, 2), Gang::All, Routing::Broadcast);
+    let mut join = join_on_first(JoinKind::LeftAnti, keyed(1_000_000, 3), everywhere);
+    let equal = |position: usize| {
+        let [probe, build] = [0, 1].map(|side| Box::new(Expr::from(join.inputs[side].columns[position])));
+        Expr::Compare(CompareOp::Eq, probe, build)
+    };
+    let either = Expr::Or(vec![equal(0), equal(1)]);
+    let Operator::Join(Join { keys, residual, .. }) = &mut join.operator else { unreachable!() };
+    keys.clear();
+    *residual = Some(either);
+    join.columns = vec![join.inputs[0].columns[1]];
+    assert_eq!(sorted_ints(&cluster.rows(gather(join), ROOMY).await), (400_001..=1_000_000).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_build_side_larger_than_the_cache_is_partitioned_in_memory() {
+    let cluster = Cluster::start().await;
+    let join = join_on_first(JoinKind::Full, keyed(1_500_000, 1_000_003), keyed(1_500_000, 2_000_006));
+    let id = join.id;
+    let outcome = cluster.run(gather(join), ROOMY).await.unwrap();
+    assert_eq!(outcome.batches.iter().map(|batch| batch.rows()).sum::<usize>(), 2_250_000);
+    assert!(outcome.reports.iter().all(|report| report.fired.contains(Rule::PartitionedHashJoin)));
+    assert!(outcome.metrics(id).all(|metrics| metrics.spilled_bytes == 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_key_larger_than_memory_on_both_sides_is_joined_in_chunks() {
     let cluster = Cluster::start().await;
     for keys in [vec![(KEY_KINDS[1], false)], Vec::new()] {
         let hot = |id| Some(if id % 10 == 0 { id as i128 } else { 0 });
         let (probe, build) = (side(&keys, 1500, 4000, hot), side(&keys, 900, 8000, hot));
         for kind in kinds() {
-            let case =
-                Case { kind, keys: keys.clone(), has_residual: true, probe: probe.clone(), build: build.clone() };
+            let case = Case {
+                kind,
+                keys: keys.clone(),
+                has_residual: true,
+                is_on_any_key: false,
+                probe: probe.clone(),
+                build: build.clone(),
+            };
             let (peak, spilled) = case.check(&cluster, CRAMPED, "hot key").await;
             assert!(peak < 3 << 20 && spilled > 0, "held {peak} bytes of a build side of 6 MB");
         }
@@ -212,7 +269,9 @@ async fn a_partition_that_still_does_not_fit_is_split_again() {
 async fn a_build_side_larger_than_what_is_lent_keeps_some_partitions_in_memory() {
     let cluster = Cluster::with_pool(16 << 20).await;
     for (kind, rows) in [(JoinKind::Inner, 750_000), (JoinKind::LeftAnti, 750_000), (JoinKind::Full, 2_250_000)] {
-        let join = join_on_first(kind, keyed(1_500_000, 1_000_003), keyed(1_500_000, 2_000_006));
+        let mut join = join_on_first(kind, keyed(1_500_000, 1_000_003), keyed(1_500_000, 2_000_006));
+        // Otherwise all partitions would be put off at once.
+        join.inputs[0].estimated_rows = 100.0 * join.inputs[1].estimated_rows.max(1.0);
         let id = join.id;
         let outcome = cluster.run(gather(join), ROOMY).await.unwrap();
         assert_eq!(outcome.batches.iter().map(|batch| batch.rows()).sum::<usize>(), rows);
@@ -264,7 +323,9 @@ async fn output_batches_stay_small_however_many_matches_a_row_has() {
     let cluster = Cluster::start().await;
     for (build_rows, text) in [(20_000, 1), (300, 20_000)] {
         let (probe, build) = (side(&[], 2, text, |_| None), side(&[], build_rows, 1, |_| None));
-        let mut join = Case { kind: JoinKind::Inner, keys: Vec::new(), has_residual: false, probe, build }.plan();
+        let mut join =
+            Case { kind: JoinKind::Inner, keys: Vec::new(), has_residual: false, is_on_any_key: false, probe, build }
+                .plan();
         join.inputs.iter_mut().for_each(|motion| *motion = motion.inputs.remove(0));
         let batches = cluster.run(join, ROOMY).await.unwrap().batches;
         assert_eq!(batches.iter().map(|batch| batch.rows()).sum::<usize>(), 2 * build_rows);
