@@ -179,8 +179,7 @@ impl Run {
         match phase.sink {
             Sink::Build(node) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let filter_bytes = join::small_filter_bytes(&self.local.tuning);
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, filter_bytes)?;
+                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, &self.local.tuning)?;
                 self.write_all(node, workers, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
@@ -192,9 +191,8 @@ impl Run {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
                 let memory = &self.local.meter(node).memory;
                 let sites = self.local.grid.size(phase.gang).into();
-                let filter = join::FilterCollector::new(&plan.filter, phase.input.estimated_rows, sites, memory);
-                let bytes = join::small_filter_bytes(&self.local.tuning);
-                let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context, bytes);
+                let filter = join::FilterCollector::new(&plan.filter, phase.input.estimated_rows, sites, memory, &self.local.tuning);
+                let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
                 self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
                 self.complete_filter(filter).await?;
             }

@@ -21,6 +21,7 @@ use super::spec::JoinSpec;
 use super::spill::{CHUNK_BYTES, PartitionedJoin};
 use super::table::{BuildRows, Table};
 use super::{Built, Spilled, keys};
+use crate::job::Tuning;
 use crate::operator::{Setup, Writer};
 use crate::rowset::spool::compact;
 
@@ -34,7 +35,6 @@ pub struct Builder {
     spec: Arc<JoinSpec>,
     memory: Account,
     filters: Vec<FilterCollector>,
-    filter_bytes: usize,
     gatherers: Arc<[Gatherer]>,
     collected: Arc<Mutex<Collected>>,
 }
@@ -57,8 +57,8 @@ struct Collected {
 }
 
 impl Builder {
-    /// `sites` is how many run the join, and `filter_bytes` the size at which its run-time filters are first made.
-    pub fn new(node: &Node, setup: &Setup, sites: usize, filter_bytes: usize) -> Result<Self> {
+    /// `sites` is how many run the join.
+    pub fn new(node: &Node, setup: &Setup, sites: usize, tuning: &Tuning) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
         let spec = JoinSpec::new(node, join, &setup.context)?;
         let is_key_set = spec.needs_only_keys()
@@ -77,17 +77,17 @@ impl Builder {
             splitter: None,
         };
         let collector =
-            |filter: &RuntimeFilter| FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory);
+            |filter: &RuntimeFilter| FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory, tuning);
         let filters = join.runtime_filters.iter().map(collector).collect();
         let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &spec, &setup.context);
         let gatherers = join.runtime_filters.iter().map(gatherer).collect::<Result<_>>()?;
         let collected = Arc::new(Mutex::new(collected));
-        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, filter_bytes, gatherers, collected })
+        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
         let writer = |(collector, gatherer): (&FilterCollector, &Gatherer)| {
-            collector.writer(gatherer.empty_filter(self.filter_bytes))
+            collector.writer(gatherer.empty_filter(collector.small_bytes))
         };
         Box::new(BuildWriter {
             spec: self.spec.clone(),

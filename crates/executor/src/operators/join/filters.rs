@@ -20,6 +20,7 @@ use model::{Batch, MotionId, Result, Rule, Site, SqlError, codec};
 use parking_lot::Mutex;
 use plan::physical::{Enlargement, RuntimeFilter, RuntimeFilterId};
 
+use crate::job::Tuning;
 use crate::operator::Writer;
 use crate::rowset::may_hold;
 use crate::rowset::spool::SpoolWriter;
@@ -38,6 +39,8 @@ pub struct FilterCollector {
     plan: RuntimeFilter,
     /// How many sites' filters are united.
     shares: usize,
+    /// The size at which the filter is first made.
+    pub small_bytes: usize,
     memory: Account,
     /// The members that the workers' builders could not keep, if the filter may be enlarged.
     overflow: SpoolWriter,
@@ -69,7 +72,9 @@ pub struct ReadyFilter {
 
 impl FilterCollector {
     /// `expected_rows` is the planner's estimate of the rows that all of the `sites` will make it from.
-    pub fn new(plan: &RuntimeFilter, expected_rows: f64, sites: usize, memory: &Account) -> Self {
+    pub fn new(plan: &RuntimeFilter, expected_rows: f64, sites: usize, memory: &Account, tuning: &Tuning) -> Self {
+        // So that tests saturate it with small tables.
+        let is_tiny = tuning.force_spill && plan.enlargement.is_some();
         let shares = if plan.exchange.is_some() { sites } else { 1 };
         let expected_keys = expected_rows * shares as f64 / sites as f64;
         let mut set_aside = memory.reservation();
@@ -83,6 +88,7 @@ impl FilterCollector {
         Self {
             plan: plan.clone(),
             shares,
+            small_bytes: if is_tiny { size_of::<u64>() } else { KeyFilterBuilder::DEFAULT_BYTES },
             memory: memory.clone(),
             overflow: SpoolWriter::new(vec![ColumnId(0)], memory),
             finished: Arc::new(Mutex::new(finished)),
@@ -101,7 +107,7 @@ impl FilterCollector {
 
     /// Unites the filter with those of the other segments, if the plan says so. Every writer must have finished.
     pub async fn complete(self, local: &SiteContext) -> Result<(RuntimeFilterId, ReadyFilter)> {
-        let Self { plan, shares, memory, overflow, finished, set_aside: mut held } = self;
+        let Self { plan, shares, memory, overflow, finished, set_aside: mut held, .. } = self;
         let finished = Arc::into_inner(finished).expect("every writer has finished").into_inner();
         let builder = finished.builder.expect("a pipeline has at least one worker");
         let mut filter = builder.finish(shares);

@@ -9,12 +9,6 @@ use model::{Batch, Result, Type};
 use plan::physical::{FilterBasis, Join};
 
 use super::spec::JoinSpec;
-use crate::job::Tuning;
-
-/// The size at which a filter is first made. Forcing spills makes it tiny, so that small tables saturate it too.
-pub fn small_filter_bytes(tuning: &Tuning) -> usize {
-    if tuning.force_spill { size_of::<u64>() } else { KeyFilterBuilder::DEFAULT_BYTES }
-}
 
 pub fn empty_key_filter(ty: Type, bytes: usize) -> KeyFilterBuilder {
     KeyFilterBuilder::new(ty.layout(), bytes).of_dates(ty == Type::Date)

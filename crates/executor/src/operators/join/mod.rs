@@ -38,7 +38,6 @@ use self::barrier::Ticket;
 pub use self::build::Builder;
 pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::{FilterCollector, ReadyFilter};
-pub use self::gatherer::small_filter_bytes;
 use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
 use self::probe::Prober;

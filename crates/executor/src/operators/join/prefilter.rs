@@ -45,12 +45,11 @@ impl PrefilterWriter {
         plan: &Prefilter,
         collector: &FilterCollector,
         context: &Context,
-        small_bytes: usize,
     ) -> Result<Self> {
         let ty = if let [key] = &plan.keys[..] { key.build.ty() } else { Type::Int8 };
         Ok(Self {
             key: FilterKey::new(plan.keys.iter().map(|key| &key.build), &node.inputs[1], context)?,
-            filter: collector.writer(empty_key_filter(ty, small_bytes)),
+            filter: collector.writer(empty_key_filter(ty, collector.small_bytes)),
         })
     }
 }
