@@ -191,7 +191,13 @@ impl Run {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
                 let memory = &self.local.meter(node).memory;
                 let sites = self.local.grid.size(phase.gang).into();
-                let filter = join::FilterCollector::new(&plan.filter, phase.input.estimated_rows, sites, memory, &self.local.tuning);
+                let filter = join::FilterCollector::new(
+                    &plan.filter,
+                    phase.input.estimated_rows,
+                    sites,
+                    memory,
+                    &self.local.tuning,
+                );
                 let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
                 self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
                 self.complete_filter(filter).await?;

@@ -76,8 +76,9 @@ impl Builder {
             resident: 0,
             splitter: None,
         };
-        let collector =
-            |filter: &RuntimeFilter| FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory, tuning);
+        let collector = |filter: &RuntimeFilter| {
+            FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory, tuning)
+        };
         let filters = join.runtime_filters.iter().map(collector).collect();
         let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &spec, &setup.context);
         let gatherers = join.runtime_filters.iter().map(gatherer).collect::<Result<_>>()?;

@@ -7,6 +7,7 @@
 //! Invariant: equal keys have equal codes, and a row that can match nothing may have [`NO_CODE`].
 
 use std::hash::{BuildHasher, Hasher};
+use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::buffer::NullBuffer;
@@ -16,6 +17,7 @@ use model::Layout;
 use model::copying::positions_of;
 use model::dictionary::TextDictionary;
 
+use super::short_text;
 use crate::rowset::key::same_bytes;
 use crate::rowset::{CACHED_ROWS, mix, prefetch};
 
@@ -173,10 +175,15 @@ fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
 /// Hashes with different seeds are independent of each other, and of the hash that picked the segment.
 pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
     let state = FixedState::with_seed(seed);
+    let seeds = [2u8, 3, 4, 5].map(|number| mix(state.hash_one(number)));
     let of_bytes = |bytes: &[u8]| {
         let mut hasher = state.build_hasher();
         hasher.write(bytes);
         hasher.finish()
+    };
+    let of_text = |data: &[u8], span: Range<usize>| match short_text::words(data, span.clone()) {
+        Some(words) => short_text::hash(words, span.len(), &seeds),
+        None => of_bytes(&data[span]),
     };
     hashes.clear();
     hashes.resize(rows, 0);
@@ -185,14 +192,29 @@ pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
             with_integers!(key, values => values.map(|value| value as u64).collect())
         } else {
             let values = Bytes::of(key);
+            let of_entry = |entry: usize| match values.entries {
+                Entries::Variable { data, offsets } => of_text(data, span_of(offsets, entry)),
+                _ => of_bytes(values.entry(entry)),
+            };
             match values.positions {
                 // A small dictionary is hashed once, not once for each row.
                 Some(positions) if values.len() <= rows / 2 => {
-                    let known: Vec<u64> = (0..values.len()).map(|entry| of_bytes(values.entry(entry))).collect();
+                    let known: Vec<u64> = (0..values.len()).map(of_entry).collect();
                     positions.iter().map(|&entry| known.get(entry as usize).copied().unwrap_or(0)).collect()
                 }
-                Some(_) => (0..rows).map(|row| if key.is_valid(row) { of_bytes(values.get(row)) } else { 0 }).collect(),
-                None => (0..rows).map(|row| of_bytes(values.entry(row))).collect(),
+                // The entry beneath a NULL may be out of bounds.
+                Some(positions) => {
+                    let entries = positions.iter().map(|&entry| entry as usize);
+                    entries.map(|entry| if entry < values.len() { of_entry(entry) } else { 0 }).collect()
+                }
+                None if let Entries::Variable { data, offsets } = values.entries => {
+                    let mut words = vec![0; rows];
+                    for (word, ends) in words.iter_mut().zip(offsets.windows(2)) {
+                        *word = of_text(data, span_of(ends, 0));
+                    }
+                    words
+                }
+                None => (0..rows).map(of_entry).collect(),
             }
         };
         let salt = state.hash_one(1u8);
@@ -212,6 +234,9 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
         }
         let left = Bytes::of(probe);
         let right = Bytes::of(build);
+        if probe.null_count() + build.null_count() == 0 && drop_unequal_strings(&left, &right, partners).is_some() {
+            continue;
+        }
         let left_nulls = probe.nulls();
         let right_nulls = build.nulls();
         for (first, partners) in (0..).step_by(CACHED_ROWS).zip(partners.chunks_mut(CACHED_ROWS)) {
@@ -233,6 +258,39 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
             }
         }
     }
+}
+
+/// The same for one key without NULLs, if it is of strings.
+fn drop_unequal_strings(probe: &Bytes, build: &Bytes, partners: &mut [u32]) -> Option<()> {
+    let Entries::Variable { data: left, offsets: left_offsets } = probe.entries else { return None };
+    let Entries::Variable { data: right, offsets: right_offsets } = build.entries else { return None };
+    let mut rows = [0; CACHED_ROWS];
+    let mut spans = [const { 0..0 }; CACHED_ROWS];
+    for (first, partners) in (0..).step_by(CACHED_ROWS).zip(partners.chunks_mut(CACHED_ROWS)) {
+        // Always writing, and advancing only on a hit, leaves no branch to mispredict.
+        let mut count = 0;
+        for (row, &partner) in partners.iter().enumerate() {
+            rows[count] = row;
+            count += usize::from(partner != NONE);
+        }
+        // Fetched in a pass of their own, so that the cache misses overlap.
+        for (span, &row) in spans.iter_mut().zip(&rows[..count]) {
+            *span = span_of(right_offsets, build.position(partners[row] as usize));
+            prefetch(right, span.start);
+            prefetch(right, span.start + 31);
+        }
+        for (other, &row) in spans.iter().zip(&rows[..count]) {
+            if !short_text::are_equal(left, span_of(left_offsets, probe.position(first + row)), right, other.clone()) {
+                partners[row] = NONE;
+            }
+        }
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn span_of(offsets: &[i32], entry: usize) -> Range<usize> {
+    offsets[entry].as_usize()..offsets[entry + 1].as_usize()
 }
 
 /// The same for one key without NULLs, if it can be done without looking at bytes: for integers and small dictionaries.
@@ -309,7 +367,7 @@ impl<'a> Bytes<'a> {
     fn entry(&self, entry: usize) -> &'a [u8] {
         match self.entries {
             Entries::Fixed { data, width } => &data[entry * width..][..width],
-            Entries::Variable { data, offsets } => &data[offsets[entry].as_usize()..offsets[entry + 1].as_usize()],
+            Entries::Variable { data, offsets } => &data[span_of(offsets, entry)],
             Entries::Bits(bits) => &[0, 1][usize::from(bits.value(entry))..][..1],
         }
     }
@@ -317,6 +375,11 @@ impl<'a> Bytes<'a> {
     /// The row must not be NULL.
     #[inline(always)]
     fn get(&self, row: usize) -> &'a [u8] {
-        self.entry(self.positions.map_or(row, |positions| positions[row] as usize))
+        self.entry(self.position(row))
+    }
+
+    #[inline(always)]
+    fn position(&self, row: usize) -> usize {
+        self.positions.map_or(row, |positions| positions[row] as usize)
     }
 }

@@ -40,12 +40,7 @@ pub struct PrefilterWriter {
 }
 
 impl PrefilterWriter {
-    pub fn new(
-        node: &Node,
-        plan: &Prefilter,
-        collector: &FilterCollector,
-        context: &Context,
-    ) -> Result<Self> {
+    pub fn new(node: &Node, plan: &Prefilter, collector: &FilterCollector, context: &Context) -> Result<Self> {
         let ty = if let [key] = &plan.keys[..] { key.build.ty() } else { Type::Int8 };
         Ok(Self {
             key: FilterKey::new(plan.keys.iter().map(|key| &key.build), &node.inputs[1], context)?,
