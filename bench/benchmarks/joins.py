@@ -29,7 +29,7 @@ def main():
     parser.add_argument("--clients", type=int, default=6)
     parser.add_argument("--disable", default="", help="rules to switch off")
     parser.add_argument("--explain", action="store_true")
-    args = parser.parse_args()
+    args = parser.parse_intermixed_args()
     status = json.loads(subprocess.check_output([args.binary, "status", "--dir", args.dir, "--json"]))
     pids = [process["pid"] for process in status["processes"]]
     parts = re.split(r"^-- name: (\w+)\n", args.file.read_text(), flags=re.MULTILINE)

@@ -19,6 +19,7 @@ use super::split::Split;
 use crate::cost::{self, Volume};
 use crate::locus::Sites;
 use crate::path::Path;
+use crate::scalar::{columns_of, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
 const LEAST_RETURN: f64 = 1.5;
@@ -80,7 +81,9 @@ pub fn best<'a>(
 impl Transfer<'_> {
     /// Puts the filter on `built`, the build side before it moves, unless `source` must not be run twice.
     pub fn apply(self, split: &Split, build: usize, built: Path, source: Path) -> Path {
-        if !is_repeatable_path(&source) {
+        // A mark belongs to the relation that it tests, but only the join with that relation makes it.
+        let wanted = columns_of(self.keys.iter().map(|key| &split.keys()[*key].operands[1 - build].expr));
+        if !is_repeatable_path(&source) || !wanted.is_subset(&ids(&source.columns)) {
             return built;
         }
         let key = |position: &usize| {
@@ -91,7 +94,10 @@ impl Transfer<'_> {
         let prefilter = Prefilter { keys: self.keys.iter().map(key).collect(), filter };
         let locus = built.locus;
         let rows = built.rows;
-        Path::new(Operator::Prefilter(prefilter), vec![Rc::new(built), Rc::new(source)], locus, rows, 0.0)
+        // None of the source's rows are output, so its row ids say nothing about where these lie.
+        let resident_row_ids = built.resident_row_ids.clone();
+        let inputs = vec![Rc::new(built), Rc::new(source)];
+        Path { resident_row_ids, ..Path::new(Operator::Prefilter(prefilter), inputs, locus, rows, 0.0) }
     }
 }
 

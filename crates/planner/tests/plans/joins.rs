@@ -179,3 +179,25 @@ fn a_scan_is_filtered_by_a_subquerys_bound_and_by_a_calendars_days() {
         assert!(plan.contains("Runtime Filter: shipment_event.event_time in"), "{plan}");
     }
 }
+
+#[test]
+fn a_large_build_side_is_filtered_by_the_keys_of_a_selective_probe_side() {
+    let sql = "SELECT (SELECT p.amount FROM payment p WHERE p.invoice_id = l.invoice_id) FROM invoice_line l WHERE
+               l.shipper_id = 777";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Single Join
+            Hash Cond: l.invoice_id = p.invoice_id
+            ->  Scan on invoice_line l
+                  Filter: l.shipper_id = 777
+            ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                  Hash Key: p.invoice_id
+                  ->  Prefilter
+                        Builds: rf0 from l.invoice_id (exchanged)
+                        ->  Project
+                              ->  Scan on payment p
+                                    Runtime Filter: p.invoice_id in rf0
+                        ->  Scan on invoice_line l
+                              Filter: l.shipper_id = 777
+    ");
+}
