@@ -165,7 +165,10 @@ fn a_large_product_of_small_series_is_made_by_all_segments() {
 fn reading_a_table_again_for_its_keys_does_not_excuse_its_moved_rows_from_going_home() {
     let sql =
         "DELETE FROM invoice_line l USING shipment s WHERE s.shipment_id = l.shipment_id AND s.weight_kg < l.amount";
-    let forced = freight().with(|it| it.options.exaggeration = 3);
-    let plan = forced.without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql);
-    assert!(plan.contains("Prefilter") && plan.contains("Explicit Redistribute Motion"), "{plan}");
+    // Each of these forces transfers, and distorts the tables' sizes in its own way.
+    for exaggeration in (3..40).step_by(4) {
+        let forced = freight().with(|it| it.options.exaggeration = exaggeration);
+        let plan = forced.without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql);
+        assert!(plan.contains("Prefilter") && plan.contains("Explicit Redistribute Motion"), "{plan}");
+    }
 }
