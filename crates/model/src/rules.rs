@@ -122,6 +122,8 @@ pub enum Rule {
     IntermediateKeyFilter,
     /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
     PredicateTransfer,
+    /// Drops the rows that an anti join on a dense integer key would drop before they move, by a bitmap of the other side's keys.
+    AntiJoinPrefilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.

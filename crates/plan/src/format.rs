@@ -156,6 +156,7 @@ model::formats! {
         1 => basis: FilterBasis,
         2 => exchange: Option<MotionId>,
         #[since(V2)] 3 => enlargement: Option<Enlargement>,
+        #[since(V2)] 4 => is_negated: bool,
     }
 
     struct Enlargement { 0 => most_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }

@@ -200,12 +200,14 @@ pub struct RuntimeFilter {
     pub exchange: Option<MotionId>,
     /// Present if the filter is to be made again, larger, should its keys saturate it.
     pub enlargement: Option<Enlargement>,
+    /// Whether it rejects its keys instead of all others. It then has one integer key, and is used only if it is exact.
+    pub is_negated: bool,
 }
 
 impl RuntimeFilter {
     /// Makes a filter that is not yet connected to any scan, and so has no id of its own.
     pub fn new(basis: FilterBasis, exchange: Option<MotionId>) -> Self {
-        Self { id: RuntimeFilterId(0), basis, exchange, enlargement: None }
+        Self { id: RuntimeFilterId(0), basis, exchange, enlargement: None, is_negated: false }
     }
 }
 

@@ -74,7 +74,8 @@ impl Writer<'_> {
             Operator::Join(join) => self.join(join),
             Operator::Prefilter(prefilter) => {
                 let values = as_row(prefilter.keys.iter().map(|key| self.sql(&key.build)));
-                vec![("Builds", format!("rf{} from {values} (exchanged)", prefilter.filter.id.0))]
+                let which = if prefilter.filter.is_negated { "all but " } else { "" };
+                vec![("Builds", format!("rf{} from {which}{values} (exchanged)", prefilter.filter.id.0))]
             }
             Operator::ApplyFilter { id, key } => {
                 vec![("Runtime Filter", format!("{} in rf{}", as_row(key.iter().map(|part| self.sql(part))), id.0))]

@@ -24,7 +24,7 @@ use crate::scalar::{filtered_column, widened_column};
 /// Fewer rows than this are not worth an operator to filter them.
 const LEAST_INTERMEDIATE_ROWS: f64 = 100_000.0;
 /// A filter may have this many bytes for each row that one site tests against it. Each byte is sent twice by each site.
-const FILTER_BYTES_PER_ROW: f64 = 6.0;
+pub const FILTER_BYTES_PER_ROW: f64 = 6.0;
 
 /// `nodes` is the first node id that the plan does not use.
 pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment: &Environment) -> Result<()> {
@@ -66,7 +66,8 @@ impl Connector<'_> {
             Operator::Prefilter(prefilter) => {
                 match self.land(prefilter.filter.clone(), &prefilter.keys, &mut node.inputs[0], gang, true)? {
                     Some(filter) => {
-                        self.environment.rules().record(Rule::PredicateTransfer);
+                        let rule = if filter.is_negated { Rule::AntiJoinPrefilter } else { Rule::PredicateTransfer };
+                        self.environment.rules().record(rule);
                         prefilter.filter = filter;
                     }
                     None => {

@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(25) {
+        let body = match dice.below(26) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -164,6 +164,12 @@ impl Scope<'_> {
                         few.sql
                     ),
                 }
+            }
+            24 => {
+                let only = plain.over(&other).filter(None);
+                let keys =
+                    format!("(SELECT {} AS k FROM {}{only}) known", dice.pick(&other.columns[..3]).sql, other.sql);
+                format!("{id}, {} FROM {from} WHERE NOT EXISTS (SELECT FROM {keys} WHERE k = {}) {and}", key(), key())
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -237,6 +237,14 @@ SELECT fact.id FROM fact JOIN tiny ON k = a;
 SELECT sum((SELECT g FROM long WHERE long.id = fact.k)) FROM fact WHERE d = 1;
 -- does not fire: predicate_transfer
 SELECT count(long.g), count(fact.id) FROM (SELECT * FROM fact WHERE d = 1) fact FULL JOIN long ON long.id = fact.k;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 3;
+-- fires: anti_join_prefilter
+SELECT count(*), sum(id) FROM fact x WHERE NOT EXISTS (SELECT FROM fact y WHERE y.k = x.sparse);
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 3;
+-- does not fire: anti_join_prefilter
+SELECT count(*), sum(id) FROM fact x WHERE NOT EXISTS (SELECT FROM long y WHERE y.id = x.k AND y.g < x.d);
 -- fires: runtime_range_filter
 SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter

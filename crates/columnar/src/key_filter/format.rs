@@ -45,7 +45,8 @@ impl Format for Members {
                 SentMembers::Bitmap { first_word: *first_word, words: SparseWords::of(words) }
             }
             Members::Bloom(words) => SentMembers::Bloom(SparseWords::of(words)),
-            Members::Any => SentMembers::Any,
+            // Sites make a complement after they have exchanged a filter, and never send it.
+            Members::Any | Members::Except { .. } => SentMembers::Any,
         };
         sent.encode(encoder)
     }

@@ -42,7 +42,7 @@ impl KeyFilter {
         match &self.members {
             Members::Any => true,
             Members::Bloom(words) => fill(words) > SATURATED_FILL,
-            Members::None | Members::Bitmap { .. } => false,
+            Members::None | Members::Bitmap { .. } | Members::Except { .. } => false,
         }
     }
 }
@@ -53,17 +53,21 @@ impl LargeFilterBuilder {
     pub fn new(small: &KeyFilter, members: u64, most_bytes: usize) -> Option<Self> {
         let most_words = most_bytes / 8;
         let bloom_words = (members.saturating_mul(LEAST_BITS_PER_KEY).div_ceil(64) as usize).next_power_of_two();
-        let bitmap_words = small.bitmap_words();
-        let empty = if !small.hashed && bitmap_words <= most_words.min(BITMAP_ALLOWANCE * bloom_words) {
-            Members::Bitmap { first_word: small.min >> 6, words: vec![0; bitmap_words] }
-        } else {
+        Self::exact(small, most_bytes.min(8 * BITMAP_ALLOWANCE * bloom_words)).or_else(|| {
             let words = bloom_words.min(1 << most_words.checked_ilog2()?);
-            if words <= small.max_words || 64 * words as u64 / HOPELESS_BITS_PER_KEY < members {
-                return None;
-            }
-            Members::Bloom(vec![0; words])
-        };
-        Some(Self(KeyFilter { members: empty, listed: small.listed.clone(), ..*small }))
+            let is_better = words > small.max_words && members <= 64 * words as u64 / HOPELESS_BITS_PER_KEY;
+            is_better.then(|| Self::with(small, Members::Bloom(vec![0; words])))
+        })
+    }
+
+    /// Makes a bitmap, if the keys' range allows one of `most_bytes`.
+    pub fn exact(small: &KeyFilter, most_bytes: usize) -> Option<Self> {
+        let words = Some(small.bitmap_words()).filter(|words| !small.hashed && *words <= most_bytes / 8)?;
+        Some(Self::with(small, Members::Bitmap { first_word: small.min >> 6, words: vec![0; words] }))
+    }
+
+    fn with(small: &KeyFilter, members: Members) -> Self {
+        Self(KeyFilter { members, listed: small.listed.clone(), ..*small })
     }
 
     pub fn insert(&mut self, overflow: &[i64]) {
@@ -79,7 +83,7 @@ impl LargeFilterBuilder {
     pub fn words_mut(&mut self) -> &mut [u64] {
         match &mut self.0.members {
             Members::Bitmap { words, .. } | Members::Bloom(words) => words,
-            Members::None | Members::Any => unreachable!("a large filter is made with words"),
+            Members::None | Members::Any | Members::Except { .. } => unreachable!("a large filter is made with words"),
         }
     }
 

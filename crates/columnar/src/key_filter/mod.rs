@@ -3,7 +3,8 @@
 //! It always has the keys' range. Within that it has an exact bitmap if they are dense, a Bloom filter if they are
 //! not, and nothing more if there are too many for either.
 //!
-//! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
+//! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it. Its
+//! [complement](KeyFilter::complement) lets through every other value.
 
 mod format;
 mod large;
@@ -77,6 +78,11 @@ enum Members {
     /// A member sets four bits of one word. The words number a power of two, and the low bits of a hash choose among
     /// them, so a filter can be halved by folding it and doubled by repeating it.
     Bloom(Vec<u64>),
+    /// Whatever is not in this bitmap, and NULL. Such a filter is complete: nothing is added to it.
+    Except {
+        first_word: i64,
+        words: Vec<u64>,
+    },
     Any,
 }
 
@@ -195,6 +201,7 @@ impl KeyFilter {
             (Members::Bitmap { .. }, Members::Bitmap { .. }) => self.make_room(None),
             (_, Members::Bloom(theirs)) => self.become_bloom(theirs.len()),
             (Members::Bloom(_), Members::Bitmap { .. }) => {}
+            (Members::Except { .. }, _) | (_, Members::Except { .. }) => unreachable!("a complement is not merged"),
         }
         self.members.absorb(&other.members);
         self.give_up_if_full(1);
@@ -202,6 +209,18 @@ impl KeyFilter {
 
     pub fn held_bytes(&self) -> usize {
         8 * (self.members.words().len() + self.listed.as_ref().map_or(0, Vec::capacity))
+    }
+
+    /// Whether it lets through its keys and no others, given that they are integers.
+    pub fn is_exact(&self) -> bool {
+        matches!(self.members, Members::None | Members::Bitmap { .. })
+    }
+
+    /// A filter that rejects just the keys of this one, which must be integers. `None` unless it has them exactly.
+    pub fn complement(self) -> Option<KeyFilter> {
+        let Members::Bitmap { first_word, words } = self.members else { return None };
+        let members = Members::Except { first_word, words };
+        Some(KeyFilter { members, min: i64::MIN, max: i64::MAX, listed: None, ..self })
     }
 
     /// The length of a bitmap of the keys' range. There must be a key.
@@ -275,6 +294,9 @@ impl KeyFilter {
 
     /// `EveryRow` means only that testing the rows would reject none.
     pub(crate) fn judge(&self, zone: Zone) -> Verdict {
+        if matches!(self.members, Members::Except { .. }) {
+            return Verdict::Unknown;
+        }
         let low = zone.min.max(self.min);
         let high = zone.max.min(self.max);
         let none_listed =
@@ -317,14 +339,15 @@ impl KeyFilter {
             _ if self.hashed && matches!(self.members, Members::Bloom(_)) => self.select_members(&hashes(array)),
             _ => self.select_members(&order_keys(array)),
         };
-        and_not_null(mask, array)
+        let mask = and_not_null(mask, array);
+        if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }
     }
 
     fn select_members<T: Copy + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
         match &self.members {
             Members::None => BooleanBuffer::new_unset(values.len()),
             Members::Any => mask_of(values, |value| (self.min..=self.max).contains(&value.into())),
-            Members::Bitmap { first_word, words } => {
+            Members::Bitmap { first_word, words } | Members::Except { first_word, words } => {
                 let Some(last) = words.len().checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
                 mask_of(values, |value| {
                     let member: i64 = value.into();
@@ -355,7 +378,7 @@ impl KeyFilter {
 impl Members {
     fn words(&self) -> &[u64] {
         match self {
-            Members::Bitmap { words, .. } | Members::Bloom(words) => words,
+            Members::Bitmap { words, .. } | Members::Bloom(words) | Members::Except { words, .. } => words,
             Members::None | Members::Any => &[],
         }
     }
@@ -394,7 +417,7 @@ impl Members {
                 }
             }
             Members::Any => {}
-            Members::None => unreachable!("room was made first"),
+            Members::None | Members::Except { .. } => unreachable!("room was made first"),
         }
     }
 

@@ -45,7 +45,7 @@ pub struct ScanRequest<'a> {
     pub output: &'a [ColumnId],
     pub segment: SegmentId,
     pub context: &'a Context,
-    /// The run-time filters that are ready, with the scanned column of each. They reject NULLs.
+    /// The run-time filters that are ready, with the scanned column of each. All but a complement reject NULLs.
     pub key_filters: Vec<(Vec<ColumnId>, Arc<KeyFilter>)>,
     pub memory: &'a Account,
 }

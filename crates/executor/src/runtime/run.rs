@@ -240,8 +240,8 @@ impl Run {
     }
 
     async fn complete_filter(&self, filter: join::FilterCollector) -> Result<()> {
-        let (id, ready) = filter.complete(&self.local).await?;
-        self.filters.lock().insert(id, ready);
+        let ready = filter.complete(&self.local).await?;
+        self.filters.lock().extend(ready);
         Ok(())
     }
 

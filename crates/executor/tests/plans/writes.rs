@@ -134,6 +134,7 @@ async fn a_run_time_filter_covers_every_site_and_the_spilled_partitions() {
             basis: plan::physical::FilterBasis::Keys(vec![0]),
             exchange,
             enlargement: None,
+            is_negated: false,
         });
         let outcome = cluster.run(gather(join), tuning).await.unwrap();
         assert_eq!(sorted_ints(&outcome.rows()), (1..=20_000).map(|n| n * 10).collect::<Vec<_>>());

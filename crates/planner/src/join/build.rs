@@ -84,12 +84,14 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
                 let mut input = path(planner, search, search.candidate(inputs[side]))?;
-                if side == build
-                    && needs_a_match(&split, build)
-                    && let Some(transfer) = transfer::best(search, &split, &placement, inputs, build)
-                {
+                let transfer = match needs_a_match(&split, side) {
+                    true if side == build => transfer::best(search, &split, &placement, inputs, build),
+                    false if side == LEFT => transfer::for_anti_join(search, &split, &placement, inputs, build),
+                    _ => None,
+                };
+                if let Some(transfer) = transfer {
                     let source = path(planner, search, transfer.source)?;
-                    input = transfer.apply(&split, build, input, source);
+                    input = transfer.apply(&split, side, input, source);
                 }
                 sides.push(Rc::new(moved(
                     planner,

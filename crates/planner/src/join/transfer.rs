@@ -4,30 +4,41 @@
 //! side's keys are selective too, a cheap part of it is run a second time, beforehand, for its keys alone. They make a
 //! filter, which drops build rows before they are moved or held.
 //!
-//! Invariant: the part that is run twice has every key that the probe side will have, apart from NULL. That holds
-//! because it gives the same rows each time, and the joins above it only drop rows, repeat them or extend them with NULLs.
+//! An anti join wants the opposite: to drop the rows that do have a match. Only an exact filter can say which, so this
+//! is done for dense integer keys. Once few of its rows are left, the join's own filter thins the other side too.
+//!
+//! Invariant: the part that is run twice gives the same rows each time. For an anti join it is the whole other side.
+//! Otherwise it has every key that the probe side will have, apart from NULL, since the joins above it only drop rows,
+//! repeat them or extend them with NULLs.
 
 use std::rc::Rc;
 
 use model::{MotionId, Rule};
+use plan::logical;
 use plan::physical::{FilterBasis, JoinKey, JoinKind, Operator, Prefilter, RuntimeFilter};
 
 use super::is_within;
 use super::placement::{FilterSite, Placement};
 use super::search::{Candidate, CandidateId, Search, Step};
-use super::split::Split;
+use super::split::{LEFT, RIGHT, Split};
 use crate::cost::{self, Volume};
 use crate::locus::Sites;
 use crate::path::Path;
+use crate::place::Move;
+use crate::runtime_filter::FILTER_BYTES_PER_ROW;
 use crate::scalar::{columns_of, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
 const LEAST_RETURN: f64 = 1.5;
+/// A site always has room for a bitmap of the first size, and can be counted on for the second when it is busy.
+const SMALL_BITMAP_BYTES: f64 = 512e3;
+const LARGE_BITMAP_BYTES: f64 = 4e6;
 
 /// A part of a probe side, and the positions of the join's keys that it is to make a filter of.
 pub struct Transfer<'a> {
     pub source: &'a Candidate,
     keys: Vec<usize>,
+    is_negated: bool,
 }
 
 /// The transfer that saves most, if any pays. The caller checks that unmatched build rows may be dropped.
@@ -44,10 +55,7 @@ pub fn best<'a>(
         return None;
     }
     let share = placer.cluster.share(Sites::Spread);
-    let volume = Volume { rows: built.rows, width: search.entry(built.set).width };
-    let motion = placer.cluster.motion_cost(Sites::Spread, placement.moves[build], volume, share, 0.0);
-    // Of a row that is dropped only the key is read, so about half of the cost of making it is saved too.
-    let at_stake = built.cost / 2.0 + motion + cost::hash_join(volume.times(share), volume.times(0.0));
+    let at_stake = at_stake(search, built, placement.moves[build]);
     let mut found: Option<(f64, Transfer)> = None;
     let mut parts = vec![inputs[1 - build]];
     while let Some(part) = parts.pop() {
@@ -71,32 +79,75 @@ pub fn best<'a>(
             let gain = (1.0 - kept) * at_stake - LEAST_RETURN * price;
             let is_best = found.as_ref().map_or(gain > 0.0 || placer.forces_transfers(), |(best, _)| gain > *best);
             if is_best && keys.iter().all(has_key) {
-                found = Some((gain, Transfer { source, keys }));
+                found = Some((gain, Transfer { source, keys, is_negated: false }));
             }
         }
     }
     found.map(|(_, transfer)| transfer)
 }
 
+/// The negated transfer from the right side of an anti join to its left, if that is sound and pays.
+pub fn for_anti_join<'a>(
+    search: &'a Search,
+    split: &Split,
+    placement: &Placement,
+    inputs: [CandidateId; 2],
+    build: usize,
+) -> Option<Transfer<'a>> {
+    let placer = &search.placer;
+    let [key] = split.keys() else { return None };
+    let [left, right] = inputs.map(|input| search.candidate(input));
+    // Such a grouping only drops repeats of the key.
+    let source = if let Step::EarlyAggregate { input, .. } = right.step { search.candidate(input) } else { right };
+    let is_sound = *split.kind == logical::JoinKind::Anti
+        && split.residual.is_empty()
+        && !key.nulls_equal
+        && key.operands.iter().all(|operand| operand.expr.ty().is_integer() && is_repeatable(&operand.expr))
+        && !source.is_aggregated
+        && [left, source].iter().all(|side| side.locus.sites == Sites::Spread);
+    if !is_sound || placement.moves == [Move::Stay; 2] || !placer.is_enabled(Rule::AntiJoinPrefilter) {
+        return None;
+    }
+    let share = placer.cluster.share(Sites::Spread);
+    let most_bytes = (FILTER_BYTES_PER_ROW * left.rows * share).clamp(SMALL_BITMAP_BYTES, LARGE_BITMAP_BYTES);
+    let is_dense = key.operands[RIGHT].profile.range.is_some_and(|(low, high)| (high - low) / 8.0 <= most_bytes);
+    let thinned_later = if build == LEFT { at_stake(search, right, placement.moves[RIGHT]) } else { 0.0 };
+    let saved = key.coverage(RIGHT, source.rows) * (at_stake(search, left, placement.moves[LEFT]) + thinned_later);
+    let pays =
+        is_dense && saved > LEAST_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));
+    (pays || placer.forces_transfers()).then(|| Transfer { source, keys: vec![0], is_negated: true })
+}
+
+/// What would be saved if a filter dropped all of a side's rows.
+fn at_stake(search: &Search, side: &Candidate, how: Move) -> f64 {
+    let cluster = search.placer.cluster;
+    let share = cluster.share(Sites::Spread);
+    let volume = Volume { rows: side.rows, width: search.entry(side.set).width };
+    let motion = cluster.motion_cost(Sites::Spread, how, volume, share, 0.0);
+    // Of a row that is dropped only the key is read, so about half of the cost of making it is saved too.
+    side.cost / 2.0 + motion + cost::hash_join(volume.times(share), volume.times(0.0))
+}
+
 impl Transfer<'_> {
-    /// Puts the filter on `built`, the build side before it moves, unless `source` must not be run twice.
-    pub fn apply(self, split: &Split, build: usize, built: Path, source: Path) -> Path {
+    /// Puts the filter on `input`, which is that `side` before it moves, unless `source` must not be run twice.
+    pub fn apply(self, split: &Split, side: usize, input: Path, source: Path) -> Path {
         // A mark belongs to the relation that it tests, but only the join with that relation makes it.
-        let wanted = columns_of(self.keys.iter().map(|key| &split.keys()[*key].operands[1 - build].expr));
+        let wanted = columns_of(self.keys.iter().map(|key| &split.keys()[*key].operands[1 - side].expr));
         if !is_repeatable_path(&source) || !wanted.is_subset(&ids(&source.columns)) {
-            return built;
+            return input;
         }
         let key = |position: &usize| {
             let operands = split.keys()[*position].operands;
-            JoinKey { probe: operands[build].expr.clone(), build: operands[1 - build].expr.clone(), nulls_equal: false }
+            JoinKey { probe: operands[side].expr.clone(), build: operands[1 - side].expr.clone(), nulls_equal: false }
         };
         let filter = RuntimeFilter::new(FilterBasis::Keys((0..self.keys.len()).collect()), Some(MotionId::default()));
+        let filter = RuntimeFilter { is_negated: self.is_negated, ..filter };
         let prefilter = Prefilter { keys: self.keys.iter().map(key).collect(), filter };
-        let locus = built.locus;
-        let rows = built.rows;
+        let locus = input.locus;
+        let rows = input.rows;
         // None of the source's rows are output, so its row ids say nothing about where these lie.
-        let resident_row_ids = built.resident_row_ids.clone();
-        let inputs = vec![Rc::new(built), Rc::new(source)];
+        let resident_row_ids = input.resident_row_ids.clone();
+        let inputs = vec![Rc::new(input), Rc::new(source)];
         Path { resident_row_ids, ..Path::new(Operator::Prefilter(prefilter), inputs, locus, rows, 0.0) }
     }
 }

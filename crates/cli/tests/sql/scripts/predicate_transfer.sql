@@ -19,6 +19,13 @@ SELECT count(*) FROM bill WHERE lot < 5 AND ref NOT IN (SELECT ref FROM receipt)
 SELECT count(*) FROM bill WHERE lot < 5 AND ref NOT IN (SELECT ref FROM receipt WHERE ref IS NOT NULL);
 SELECT count(*), sum(r.bill_id) FROM bill b JOIN receipt r ON upper(r.ref) = upper(b.ref) AND r.lot + 1 = b.lot;
 
+-- An anti join's rows may be dropped early only for a key that the other side surely has. NULL is no such key.
+SELECT count(*), sum(id) FROM bill b WHERE NOT EXISTS (SELECT FROM receipt r WHERE r.bill_id = b.id AND r.lot > 2);
+SELECT count(*), sum(id) FROM bill b WHERE NOT EXISTS (SELECT FROM receipt r WHERE r.bill_id = b.id AND r.lot > b.amount);
+CREATE TABLE claim AS SELECT n AS id, nullif(n, n / 5 * 5) AS bill_id, n * 1000000007::bigint AS far FROM generate_series(1, 5000) n;
+SELECT count(*), sum(id) FROM claim c WHERE NOT EXISTS (SELECT FROM receipt r WHERE r.bill_id = c.bill_id);
+SELECT count(*), sum(id) FROM claim c WHERE NOT EXISTS (SELECT FROM claim d WHERE d.far = c.far AND d.bill_id > 900);
+
 -- The key 100 is in no row of the table that it is computed from.
 SELECT count(*), count(r.bill_id) FROM bill b LEFT JOIN lot l USING (lot) LEFT JOIN receipt r ON r.bill_id = coalesce(l.code, 100);
 

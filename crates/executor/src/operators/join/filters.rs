@@ -106,7 +106,8 @@ impl FilterCollector {
     }
 
     /// Unites the filter with those of the other segments, if the plan says so. Every writer must have finished.
-    pub async fn complete(self, local: &SiteContext) -> Result<(RuntimeFilterId, ReadyFilter)> {
+    /// A negated filter that is not exact comes to nothing.
+    pub async fn complete(self, local: &SiteContext) -> Result<Option<(RuntimeFilterId, ReadyFilter)>> {
         let Self { plan, shares, memory, overflow, finished, set_aside: mut held, .. } = self;
         let finished = Arc::into_inner(finished).expect("every writer has finished").into_inner();
         let builder = finished.builder.expect("a pipeline has at least one worker");
@@ -114,7 +115,8 @@ impl FilterCollector {
         if let Some(motion) = plan.exchange {
             filter = unite_small(local, motion, filter).await?;
         }
-        if let Some(enlargement) = plan.enlargement.filter(|_| filter.is_saturated()) {
+        let is_too_small = if plan.is_negated { !filter.is_exact() } else { filter.is_saturated() };
+        if let Some(enlargement) = plan.enlargement.filter(|_| is_too_small) {
             let overflow = overflow.into_spool();
             let mut census = Census {
                 members: overflow.rows() as u64 + finished.kept.iter().map(KeptMembers::count).sum::<u64>(),
@@ -123,7 +125,12 @@ impl FilterCollector {
             if let Some((motion, _)) = enlargement.exchanges {
                 census = census.unite(local, motion).await?;
             }
-            if let Some(mut large) = LargeFilterBuilder::new(&filter, census.members, census.bytes) {
+            let large = if plan.is_negated {
+                LargeFilterBuilder::exact(&filter, census.bytes)
+            } else {
+                LargeFilterBuilder::new(&filter, census.members, census.bytes)
+            };
+            if let Some(mut large) = large {
                 local.context.rules.record(Rule::LargeKeyFilter);
                 held.require(size_of_val(large.words_mut()))?;
                 finished.kept.iter().for_each(|kept| large.insert_kept(kept));
@@ -138,8 +145,9 @@ impl FilterCollector {
             }
         }
         filter.spares_motion = plan.exchange.is_some();
+        let Some(filter) = (if plan.is_negated { filter.complement() } else { Some(filter) }) else { return Ok(None) };
         held.require(filter.held_bytes())?;
-        Ok((plan.id, ReadyFilter { filter: Arc::new(filter), is_spent: false, _held: held }))
+        Ok(Some((plan.id, ReadyFilter { filter: Arc::new(filter), is_spent: false, _held: held })))
     }
 }
 
