@@ -37,6 +37,8 @@ Reasoned, and not measured against the alternative:
 
 ## Spilling
 
+This is the first design; [large joins](large-joins.md) says how it has changed since.
+
 Sixteen partitions. Each time the broker refuses, half of those still in memory go to disk. Afterwards a partition
 that does not fit is split again, or else its build side is taken in chunks, whichever reads fewer bytes.
 
@@ -65,5 +67,4 @@ once for each chunk is cheap. They also cover joins without keys, so there is no
 
 - A finished table cannot give memory back while it is probed. A second large join in the same query then gets little,
   and spills more than it would need to.
-- One worker joins the spilled partitions.
 - A range condition is only a residual: every row of the key is a candidate.

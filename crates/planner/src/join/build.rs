@@ -32,7 +32,7 @@ pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Re
     let mut plain = Vec::new();
     let mut aggregated = Vec::new();
     for candidate in candidates.iter().map(|id| search.candidate(*id)) {
-        let path = path(planner, search, candidate)?;
+        let path = path(planner, search, candidate, true)?;
         match search.early_aggregation.filter(|_| candidate.is_aggregated) {
             Some(early_aggregation) => aggregated.push(planner.extend(path, &early_aggregation.final_keys())),
             None => plain.push(graph.projections.0.iter().fold(path, |path, exprs| planner.extend(path, exprs))),
@@ -52,13 +52,14 @@ fn split_of<'a>(search: &Search<'a>, inputs: [CandidateId; 2]) -> Split<'a> {
     Split::new(search.graph, left, right).expect("the search made this split before")
 }
 
-fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result<Path> {
+/// The source of a transfer has no transfers of its own, or the plan could double at each join.
+fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_transfer: bool) -> Result<Path> {
     Ok(match candidate.step {
         Step::Leaf(position) => search.graph.relations[candidate.set.trailing_zeros() as usize].paths[position].clone(),
         Step::EarlyAggregate { input, point, groups, completed_by } => {
             let early_aggregation = search.early_aggregation.expect("only an early aggregation makes this step");
             let (keys, computed) = early_aggregation.keys_at(search.graph, point);
-            let input = path(planner, search, search.candidate(input))?;
+            let input = path(planner, search, search.candidate(input), may_transfer)?;
             let input = planner.extend(input, &computed);
             let aggregates = early_aggregation.aggregates.clone();
             let width = search.entry(candidate.set).width;
@@ -83,14 +84,14 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let build = if swaps { 1 - build } else { build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
-                let mut input = path(planner, search, search.candidate(inputs[side]))?;
+                let mut input = path(planner, search, search.candidate(inputs[side]), may_transfer)?;
                 let transfer = match needs_a_match(&split, side) {
                     true if side == build => transfer::best(search, &split, &placement, inputs, build),
                     false if side == LEFT => transfer::for_anti_join(search, &split, &placement, inputs, build),
                     _ => None,
                 };
-                if let Some(transfer) = transfer {
-                    let source = path(planner, search, transfer.source)?;
+                if let Some(transfer) = transfer.filter(|_| may_transfer) {
+                    let source = path(planner, search, transfer.source, false)?;
                     input = transfer.apply(&split, side, input, source);
                 }
                 sides.push(Rc::new(moved(

@@ -167,7 +167,6 @@ fn is_repeatable_path(path: &Path) -> bool {
             join.kind != JoinKind::Single && keys.chain(&join.residual).all(is_repeatable)
         }
         Operator::Motion(_) | Operator::UnionAll { .. } | Operator::CteScan { .. } => true,
-        // This includes a prefilter, so that a chain of transfers cannot double the plan at each join.
         _ => false,
     };
     own && path.inputs.iter().all(|input| is_repeatable_path(input))

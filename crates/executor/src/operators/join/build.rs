@@ -1,6 +1,6 @@
 //! Collects a join's build side, in memory for as long as the broker lends it.
 //!
-//! When it does not, or when a look-up in the table would mostly wait for memory, all rows are split into partitions
+//! When it does not, or when its rows are narrow and a look-up would mostly wait for memory, all rows are split into partitions
 //! to be joined later. That costs a copy of the probe side too. So if that side is much the larger, only half of the
 //! partitions that are still resident are put off, as often as it takes.
 //!
@@ -26,8 +26,10 @@ use crate::operator::{Setup, Writer};
 use crate::rowset::spool::compact;
 
 const FIRST_THINNING: usize = 1 << 16;
-/// In a larger hash table, a look-up costs more than partitioning the row does.
+/// In a larger hash table, a look-up costs more than partitioning a narrow row does.
 const LARGEST_UNPARTITIONED_BYTES: usize = 8 << 20;
+/// A row is narrow if it takes no more than this in a table, of which the index is about half.
+const NARROW_ROW_BYTES: usize = 56;
 /// With this many probe rows for each build row, partitioning them all is a last resort.
 const MANY_PROBES: f64 = 8.0;
 
@@ -159,7 +161,10 @@ impl Collected {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
         let may_partition = self.may_partition && spec.rules.is_enabled(Rule::PartitionedHashJoin);
-        must_yield |= may_partition && self.held.size() > LARGEST_UNPARTITIONED_BYTES && self.rows.needs_hashing(spec);
+        must_yield |= may_partition
+            && self.held.size() > LARGEST_UNPARTITIONED_BYTES
+            && self.rows.table_bytes(spec) <= NARROW_ROW_BYTES * self.rows.rows()
+            && self.rows.needs_hashing(spec);
         while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(spec, &mut self.held)) {
             if self.splitter.is_none() {
                 let growth = (self.expected_rows / self.rows.rows()).max(2);
