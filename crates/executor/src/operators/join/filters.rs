@@ -154,7 +154,8 @@ impl FilterCollector {
 impl FilterWriter {
     pub fn insert(&mut self, keys: &dyn Array) -> Result<()> {
         self.builder.insert(keys);
-        let overflow = self.builder.take_overflow();
+        let mut overflow = self.builder.take_overflow();
+        overflow.dedup();
         if !overflow.is_empty() {
             let rows = overflow.len();
             self.overflow.push(Batch::new(vec![Arc::new(Int64Array::from(overflow))], rows))?;

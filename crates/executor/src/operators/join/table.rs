@@ -185,7 +185,9 @@ impl BuildRows {
         };
         let disjunction = spec.disjunction.as_ref().filter(|_| rows > 1);
         let arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
-        let is_read_often = spec.probes_per_row >= OFTEN;
+        // A band reads a matching row twice: for the residual, and for the output.
+        let reads_per_probe = if bounds.is_some() { 2.0 } else { 1.0 };
+        let is_read_often = spec.probes_per_row * reads_per_probe >= OFTEN;
         let mut columns: Vec<_> = payload
             .into_iter()
             .zip(was_varied)
