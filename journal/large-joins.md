@@ -9,7 +9,7 @@ joins, of 19.6 million rows to 11.2 million, and its plans showed why:
 - A filter had at most 512 KiB. Beyond about a million keys it gave up, and tested only their range.
 - A filter on several keys was refused above a million rows, or on an estimate that assumes that keys match.
 - Filters passed only from build side to probe side, and only to scans.
-- A look-up in a table of 67 MB took about 24 ns, prefetching or not.
+- A look-up in a table of 67 MB took about 24 ns despite prefetching, as far as a profile could tell.
 - A join on one key or another tried every pair, unless all of its arms sought the same value.
 
 All figures are processor seconds for one query, over all processes, on one VM of 8 cores with 8 segments of 256 MiB
@@ -91,5 +91,5 @@ preserved rows to be numbered, or both sides to be computed several times.
   the probe side is read once for each chunk, which is still quadratic, though divided by the rows of a chunk.
 - Every site holds the whole filter, of at most 32 MiB and a third of its query's share. That covers tens of millions of
   keys, however many segments there are.
-- A filter that turns out useless has still been built, at about 15 ns a key.
+- A filter that turns out useless has still been built, at over 10 ns a key.
 - `dozen_joins` and `receivables_aging` did not change. Their profiles are flat, or belong to grouping.

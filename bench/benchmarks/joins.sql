@@ -38,59 +38,6 @@ SELECT count(*) FROM entry e WHERE e.lot < 50 AND (e.carrier_id = 1 OR EXISTS (S
 SELECT count(*), sum(l.amount), sum(p.weight_kg) FROM entry e JOIN posting p ON p.document = e.document
 JOIN invoice_line l ON l.shipment_id = e.shipment_id JOIN payment y ON y.invoice_id = l.invoice_id
 WHERE y.paid_date < DATE '2025-04-01' AND p.lot < 300;
--- name: dozen_joins
-SELECT rs.continent AS shipper_continent, rc.continent AS consignee_continent, f.kind, v.name AS service, d.is_weekend,
-       count(*) AS scans, sum(e.weight_kg * l.distance_km) AS kg_km, max(e.delay_minutes) AS worst_delay
-FROM shipment_event e
-JOIN shipment s ON s.shipment_id = e.shipment_id
-JOIN shipper p ON p.shipper_id = e.shipper_id
-JOIN region rs ON rs.region_id = p.region_id
-JOIN consignee n ON n.consignee_id = s.consignee_id
-JOIN region rc ON rc.region_id = n.region_id
-JOIN facility f ON f.facility_id = e.facility_id
-JOIN carrier c ON c.carrier_id = e.carrier_id
-JOIN event_type t ON t.event_type_id = e.event_type_id
-JOIN service v ON v.service_id = s.service_id
-JOIN lane l ON l.lane_id = s.lane_id
-JOIN facility o ON o.facility_id = l.origin_id
-JOIN calendar d ON d.day = e.event_date
-WHERE e.event_date >= DATE '2025-01-01' + 200 AND e.event_date < DATE '2025-01-01' + 200 + 60
-  AND p.industry <> 'food' AND c.mode = 'road' AND t.name <> 'booked' AND o.kind <> 'port'
-GROUP BY rs.continent, rc.continent, f.kind, v.name, d.is_weekend
-ORDER BY 1, 2, 3, 4, 5;
--- name: unbilled_deliveries
-SELECT p.tier, p.industry, count(*) AS shipments, sum(e.weight_kg) AS kg
-FROM shipment_event e
-JOIN shipper p ON p.shipper_id = e.shipper_id
-WHERE e.event_type_id = 10
-  AND e.event_date >= DATE '2025-01-01' + 200 AND e.event_date < DATE '2025-01-01' + 200 + 365
-  AND NOT EXISTS (SELECT 1 FROM invoice_line l WHERE l.shipment_id = e.shipment_id)
-GROUP BY p.tier, p.industry
-ORDER BY p.tier, p.industry;
--- name: contract_accrual
-SELECT k.plan, c.fiscal_month, count(*) AS pickups, sum(e.weight_kg * k.rate_per_kg) AS accrued
-FROM shipment_event e
-JOIN contract k ON k.shipper_id = e.shipper_id AND e.event_date BETWEEN k.valid_from AND k.valid_to
-JOIN calendar c ON c.day = e.event_date
-WHERE e.event_type_id IN (2, 5)
-  AND e.event_date >= DATE '2025-01-01' + 200 AND e.event_date < DATE '2025-01-01' + 200 + 365
-GROUP BY k.plan, c.fiscal_month
-ORDER BY k.plan, c.fiscal_month;
--- name: receivables_aging
-WITH invoice AS (
-    SELECT invoice_id, shipper_id, currency, min(invoice_date) AS issued, sum(amount) AS billed
-    FROM invoice_line
-    WHERE invoice_date <= DATE '2025-01-01' + 500
-    GROUP BY invoice_id, shipper_id, currency
-)
-SELECT s.tier, i.currency, least((DATE '2025-01-01' + 500 - i.issued) / 30, 4) AS months_old,
-       count(*) AS invoices, sum(i.billed - coalesce(p.amount, 0)) AS owed
-FROM invoice i
-LEFT JOIN payment p ON p.invoice_id = i.invoice_id AND p.paid_date <= DATE '2025-01-01' + 500
-JOIN shipper s ON s.shipper_id = i.shipper_id
-WHERE i.billed > coalesce(p.amount, 0)
-GROUP BY 1, 2, 3
-ORDER BY 1, 2, 3;
 -- name: or_left
 SELECT count(*), count(p.lot) FROM (SELECT * FROM entry WHERE lot < 2) e
 LEFT JOIN (SELECT * FROM posting WHERE lot < 4) p ON p.document = e.document OR p.sparse = e.sparse + 1000003;

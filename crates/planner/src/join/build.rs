@@ -82,12 +82,13 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let split = split_of(search, inputs);
             let swaps = should_build_on_probe_side(planner, search, &split, inputs, build);
             let build = if swaps { 1 - build } else { build };
+            let placed = transfer::PlacedJoin { split: &split, placement: &placement, inputs, build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
                 let mut input = path(planner, search, search.candidate(inputs[side]), may_transfer)?;
                 let transfer = match needs_a_match(&split, side) {
-                    true if side == build => transfer::best(search, &split, &placement, inputs, build),
-                    false if side == LEFT => transfer::for_anti_join(search, &split, &placement, inputs, build),
+                    true if side == build => transfer::best(search, &placed),
+                    false if side == LEFT => transfer::for_anti_join(search, &placed),
                     _ => None,
                 };
                 if let Some(transfer) = transfer.filter(|_| may_transfer) {

@@ -34,6 +34,14 @@ const LEAST_RETURN: f64 = 1.5;
 const SMALL_BITMAP_BYTES: f64 = 512e3;
 const LARGE_BITMAP_BYTES: f64 = 4e6;
 
+/// A join as the search decided it.
+pub struct PlacedJoin<'a> {
+    pub split: &'a Split<'a>,
+    pub placement: &'a Placement,
+    pub inputs: [CandidateId; 2],
+    pub build: usize,
+}
+
 /// A part of a probe side, and the positions of the join's keys that it is to make a filter of.
 pub struct Transfer<'a> {
     pub source: &'a Candidate,
@@ -42,13 +50,8 @@ pub struct Transfer<'a> {
 }
 
 /// The transfer that saves most, if any pays. The caller checks that unmatched build rows may be dropped.
-pub fn best<'a>(
-    search: &'a Search,
-    split: &Split,
-    placement: &Placement,
-    inputs: [CandidateId; 2],
-    build: usize,
-) -> Option<Transfer<'a>> {
+pub fn best<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transfer<'a>> {
+    let &PlacedJoin { split, placement, inputs, build } = join;
     let placer = &search.placer;
     let built = search.candidate(inputs[build]);
     if built.locus.sites != Sites::Spread || !placer.is_enabled(Rule::PredicateTransfer) {
@@ -87,13 +90,8 @@ pub fn best<'a>(
 }
 
 /// The negated transfer from the right side of an anti join to its left, if that is sound and pays.
-pub fn for_anti_join<'a>(
-    search: &'a Search,
-    split: &Split,
-    placement: &Placement,
-    inputs: [CandidateId; 2],
-    build: usize,
-) -> Option<Transfer<'a>> {
+pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transfer<'a>> {
+    let &PlacedJoin { split, placement, inputs, build } = join;
     let placer = &search.placer;
     let [key] = split.keys() else { return None };
     let [left, right] = inputs.map(|input| search.candidate(input));
