@@ -164,6 +164,8 @@ fn is_repeatable_path(path: &Path) -> bool {
             let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
             join.kind != JoinKind::Single && keys.chain(&join.residual).all(is_repeatable)
         }
+        // A partial one may drop other repeats each time, which changes no key.
+        Operator::Aggregate { aggregates, .. } => aggregates.is_empty(),
         Operator::Motion(_) | Operator::UnionAll { .. } | Operator::CteScan { .. } => true,
         _ => false,
     };
