@@ -20,6 +20,7 @@ mod index;
 mod key_set;
 mod keys;
 mod lines;
+mod one_sided;
 mod pairs;
 mod partitions;
 mod prefilter;

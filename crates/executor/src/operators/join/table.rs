@@ -175,6 +175,9 @@ impl BuildRows {
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let mut payload = whole.into_columns();
         payload.truncate(spec.build.payload_columns());
+        if let (Some(condition), Members::Many { starts, rows: members }) = (&spec.build_condition, &mut members) {
+            condition.thin_groups(&Batch::new(payload.clone(), rows), starts, members);
+        }
         let bytes = held.size();
         let bounds = match (&spec.band, &mut members) {
             // The bounds, and as much again while they are made.
@@ -184,7 +187,12 @@ impl BuildRows {
             _ => None,
         };
         let disjunction = spec.disjunction.as_ref().filter(|_| rows > 1);
-        let arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
+        let mut arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
+        if let Some(condition) = &spec.build_condition {
+            for arm in arms.iter_mut().flatten() {
+                condition.thin_groups(&Batch::new(payload.clone(), rows), &mut arm.starts, &mut arm.members);
+            }
+        }
         // A band reads a matching row twice: for the residual, and for the output.
         let reads_per_probe = if bounds.is_some() { 2.0 } else { 1.0 };
         let is_read_often = spec.probes_per_row * reads_per_probe >= OFTEN;
