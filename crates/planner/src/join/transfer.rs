@@ -103,7 +103,8 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
         && key.operands.iter().all(|operand| operand.expr.ty().is_integer() && is_repeatable(&operand.expr))
         && !source.is_aggregated
         && [left, source].iter().all(|side| side.locus.sites == Sites::Spread);
-    if !is_sound || placement.moves == [Move::Stay; 2] || !placer.is_enabled(Rule::AntiJoinPrefilter) {
+    let is_enabled = placer.is_enabled(Rule::AntiJoinPrefilter) && placer.is_enabled(Rule::RuntimeKeyFilter);
+    if !is_sound || !is_enabled || placement.moves == [Move::Stay; 2] {
         return None;
     }
     let share = placer.cluster.share(Sites::Spread);

@@ -25,6 +25,9 @@ SELECT count(*), sum(id) FROM bill b WHERE NOT EXISTS (SELECT FROM receipt r WHE
 CREATE TABLE claim AS SELECT n AS id, nullif(n, n / 5 * 5) AS bill_id, n * 1000000007::bigint AS far FROM generate_series(1, 5000) n;
 SELECT count(*), sum(id) FROM claim c WHERE NOT EXISTS (SELECT FROM receipt r WHERE r.bill_id = c.bill_id);
 SELECT count(*), sum(id) FROM claim c WHERE NOT EXISTS (SELECT FROM claim d WHERE d.far = c.far AND d.bill_id > 900);
+SET ledgerline.disabled_rules = 'runtime_key_filter';
+SELECT count(*), sum(id) FROM claim c WHERE NOT EXISTS (SELECT FROM receipt r WHERE r.bill_id = c.bill_id);
+RESET ledgerline.disabled_rules;
 
 -- The key 100 is in no row of the table that it is computed from.
 SELECT count(*), count(r.bill_id) FROM bill b LEFT JOIN lot l USING (lot) LEFT JOIN receipt r ON r.bill_id = coalesce(l.code, 100);
