@@ -1,0 +1,106 @@
+//! Tells a scan how little the operator above it needs, so that it can decide more from zones and read less.
+//!
+//! A top-N needs only the first rows, and an aggregate of counts, minima and maxima needs only their totals. Each segment
+//! decides this alone, after it has opened the scan and before any worker has read from it.
+
+use std::sync::Arc;
+
+use columnar::Total;
+use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
+use futures::StreamExt;
+use model::{Batch, Layout, Result, Rule};
+use plan::physical::{Join, JoinKind, Node, Operator};
+
+use crate::rowset::columns::position;
+use crate::runtime::run::Run;
+use crate::stream::{self, Rows};
+
+impl Run {
+    /// Takes the workers that feed a sort. If it keeps only the first rows, by a scanned column, they tell the scan how
+    /// good a row must be to be among them.
+    pub fn with_scan_bound(&self, sort: &Node, workers: Vec<Rows>) -> Result<Vec<Rows>> {
+        let Operator::Sort { keys, limit: Some(limit) } = &sort.operator else { return Ok(workers) };
+        let Some(SortKey { expr: Expr::Column(key), descending, nulls_first }) = keys.first() else {
+            return Ok(workers);
+        };
+        let source = scanned(&sort.inputs[0], *key).filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning));
+        let Some((scan, output)) = source.and_then(|(scan, output)| Some((self.opened_scan(scan)?, output))) else {
+            return Ok(workers);
+        };
+        let Some(top_n) = scan.keep_first(*limit, output, *descending, *nulls_first)? else { return Ok(workers) };
+        let key = position(key.id, &sort.inputs[0].column_ids())?;
+        let worker = |rows| {
+            let top_n = top_n.clone();
+            stream::map(rows, move |batch| {
+                top_n.observe(batch.column(key));
+                Ok(batch)
+            })
+        };
+        Ok(workers.into_iter().map(worker).collect())
+    }
+
+    /// Takes the workers of a partial aggregate. If a scan's zones can answer it, each worker ends with one more row:
+    /// the totals of the rows that the scan left out.
+    pub fn with_scan_totals(&self, node: &Node, workers: Vec<Rows>) -> Result<Vec<Rows>> {
+        let Operator::Aggregate { keys, aggregates, partial: true } = &node.operator else { return Ok(workers) };
+        let total = |output: &Column| {
+            let (_, aggregate) = aggregates.iter().find(|(column, _)| column == output)?;
+            total_of(aggregate, &node.inputs[0])
+        };
+        let is_allowed = keys.is_empty()
+            && aggregates.len() == node.columns.len()
+            && self.local.context.rules.is_enabled(Rule::MetadataAggregation);
+        let totals = node.columns.iter().map(total).collect::<Option<Vec<_>>>().filter(|_| is_allowed);
+        let Some((totals, scan)) = totals.zip(self.opened_scan(&node.inputs[0])) else { return Ok(workers) };
+        scan.keep_totals(totals)?;
+        let layouts: Arc<[Layout]> = node.columns.iter().map(|column| column.ty.layout()).collect();
+        let worker = |rows: Rows| {
+            let scan = scan.clone();
+            let layouts = layouts.clone();
+            let totals = async move { Ok(Batch::from_rows(&layouts, &[scan.take_totals()])) };
+            rows.chain(futures::stream::once(totals)).boxed()
+        };
+        Ok(workers.into_iter().map(worker).collect())
+    }
+
+    fn opened_scan(&self, node: &Node) -> Option<Arc<columnar::Scan>> {
+        self.scans.lock().get(&node.id)?.0.upgrade()
+    }
+}
+
+/// The scan from which a node has this column, and its position there. Without one of the scan's rows, the node must only
+/// lack the rows that have its value: it may not output others instead, nor miss an error.
+fn scanned(node: &Node, column: Column) -> Option<(&Node, usize)> {
+    let is_harmless = |expr: &Expr| !expr.can_fail() && !expr.is_volatile();
+    match &node.operator {
+        Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
+        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| is_harmless(expr)) => {
+            let made = exprs.iter().find(|(made, _)| made.id == column.id);
+            scanned(&node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
+        }
+        Operator::Filter(predicate) if is_harmless(predicate) => scanned(&node.inputs[0], column),
+        Operator::Join(Join {
+            kind: JoinKind::Inner | JoinKind::Left | JoinKind::LeftSemi | JoinKind::LeftAnti | JoinKind::Mark(_),
+            keys,
+            residual,
+            ..
+        }) if keys.iter().map(|key| &key.probe).chain(residual).all(is_harmless) => scanned(&node.inputs[0], column),
+        _ => None,
+    }
+}
+
+fn total_of(aggregate: &Aggregate, input: &Node) -> Option<Total> {
+    if aggregate.distinct || aggregate.filter.is_some() {
+        return None;
+    }
+    let [argument] = aggregate.args.as_slice() else {
+        return (aggregate.function == AggregateFunction::Count && aggregate.args.is_empty()).then_some(Total::Rows);
+    };
+    let output = position(argument.as_column()?.id, &input.column_ids()).ok()?;
+    match aggregate.function {
+        AggregateFunction::Count => Some(Total::Count(output)),
+        AggregateFunction::Min if aggregate.ty == argument.ty() => Some(Total::Min(output)),
+        AggregateFunction::Max if aggregate.ty == argument.ty() => Some(Total::Max(output)),
+        _ => None,
+    }
+}
