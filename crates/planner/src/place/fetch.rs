@@ -328,6 +328,8 @@ fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
             own.columns.iter().any(|(column, _)| scan.widths.contains_key(&column.id)).then(Vec::new)
         }
         Operator::Recursive { .. } => None,
+        // Its source is a second reading of some scan, for keys alone.
+        Operator::Prefilter(_) => Some([vec![0], way_to(&path.inputs[0], scan)?].concat()),
         _ => path.inputs.iter().enumerate().find_map(|(position, input)| {
             let mut way = way_to(input, scan)?;
             way.insert(0, position);
@@ -399,6 +401,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
         }
         Operator::Filter(_)
         | Operator::Join(_)
+        | Operator::Prefilter(_)
         | Operator::Window(_)
         | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
@@ -422,7 +425,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
 fn is_stopped_by(operator: &Operator, input: usize) -> bool {
     match operator.properties().flow {
         plan::Flow::Streaming => false,
-        plan::Flow::HashJoin => input == 1,
+        plan::Flow::HashJoin | plan::Flow::Prefilter => input == 1,
         _ => true,
     }
 }

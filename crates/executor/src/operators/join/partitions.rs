@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use memory::packing::NarrowBatch;
 use memory::{Account, Reservation, SpillFile, SpillWriter};
 use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
@@ -47,13 +48,13 @@ pub struct Partitions {
 
 /// The rows that are in memory.
 struct Kept {
-    batches: Vec<Vec<Batch>>,
+    batches: Vec<Vec<NarrowBatch>>,
     held: Reservation,
 }
 
 /// The rows of one partition.
 pub struct PartitionRows {
-    kept: Vec<Batch>,
+    kept: Vec<NarrowBatch>,
     file: Option<SpillFile>,
     _held: Reservation,
 }
@@ -75,7 +76,7 @@ impl Partitions {
     }
 
     /// Keeps a batch if there is room for it, and otherwise writes it.
-    fn store(&self, partition: usize, batch: Batch) -> Result<()> {
+    fn store(&self, partition: usize, batch: NarrowBatch) -> Result<()> {
         self.flat_bytes.fetch_add(batch.flat_bytes(), Relaxed);
         let mut kept = self.kept.lock();
         let total = kept.held.size() + charge(&batch);
@@ -92,10 +93,10 @@ impl Partitions {
         self.write(partition, &batch)
     }
 
-    fn write(&self, partition: usize, batch: &Batch) -> Result<()> {
+    fn write(&self, partition: usize, batch: &NarrowBatch) -> Result<()> {
         match &mut *self.files[partition].lock() {
-            Some(file) => file.write_coded(batch),
-            none => none.insert(self.memory.spill()?).write_coded(batch),
+            Some(file) => file.write_narrow(batch),
+            none => none.insert(self.memory.spill()?).write_narrow(batch),
         }
     }
 
@@ -115,9 +116,9 @@ impl Partitions {
     }
 }
 
-/// The memory of a small batch that owns its buffers, with their headers.
-fn charge(batch: &Batch) -> usize {
-    batch.held_bytes() + 192 * batch.columns().len()
+/// The memory of a piece. Pieces of one [`Splitter`] mostly share their dictionaries, so each is charged a part of those.
+fn charge(batch: &NarrowBatch) -> usize {
+    batch.held_bytes() + batch.dictionary_bytes() / FEWEST_PARTITIONS
 }
 
 impl PartitionRows {
@@ -131,7 +132,7 @@ impl PartitionRows {
     }
 
     pub fn batches(&self) -> impl Iterator<Item = Result<Batch>> {
-        self.kept.iter().cloned().map(Ok).chain(self.file.iter().flat_map(SpillFile::reader))
+        self.kept.iter().map(NarrowBatch::widen).chain(self.file.iter().flat_map(SpillFile::reader))
     }
 }
 
@@ -168,9 +169,9 @@ impl Splitter {
     /// Stores the rows of the partitions from `resident` on, and returns the others.
     pub fn flush(&mut self, resident: usize) -> Result<Vec<Batch>> {
         let mut others = Vec::new();
-        for piece in self.buffer.drain(BATCH_ROWS) {
+        for piece in self.buffer.drain_narrow(BATCH_ROWS) {
             match piece? {
-                (partition, batch) if partition < resident => others.push(batch),
+                (partition, batch) if partition < resident => others.push(batch.widen()?),
                 (partition, batch) => self.partitions.store(partition, batch)?,
             }
         }
