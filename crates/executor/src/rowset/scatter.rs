@@ -95,12 +95,6 @@ impl Scatter {
 
     /// Empties the buffer. Each target gets its rows in the order in which they came.
     /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
-    pub fn drain(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
-        let widen = |(target, rows): (usize, NarrowBatch)| Ok((target, rows.widen()?));
-        self.drain_narrow(most_rows).map(move |joined| joined.and_then(widen))
-    }
-
-    /// Empties the buffer as [`Scatter::drain`] does, for rows that are only to be kept, written or sent.
     pub fn drain_narrow(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, NarrowBatch)>> + use<> {
         self.drain_in_order(0..self.ways, most_rows)
     }
@@ -166,7 +160,8 @@ mod tests {
             let batches: Vec<_> = (10..60).map(|number| Batch::new(columns(number), 100)).collect();
             let mut scatter = Scatter::new(3);
             batches.iter().for_each(|batch| scatter.push(batch, &[1; 100]).unwrap());
-            let pieces: Vec<_> = scatter.drain(usize::MAX).map(|piece| piece.unwrap().1).collect();
+            let pieces: Vec<_> =
+                scatter.drain_narrow(usize::MAX).map(|piece| piece.unwrap().1.widen().unwrap()).collect();
             assert!(pieces.iter().all(|piece| piece.flat_bytes() <= MOST_JOINED_BYTES));
             assert_eq!(Batch::concat(&pieces).unwrap().columns(), Batch::concat(&batches).unwrap().columns());
         }

@@ -110,7 +110,9 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
     let share = placer.cluster.share(Sites::Spread);
     let most_bytes = (FILTER_BYTES_PER_ROW * left.rows * share).clamp(SMALL_BITMAP_BYTES, LARGE_BITMAP_BYTES);
     let is_dense = key.operands[RIGHT].profile.range.is_some_and(|(low, high)| (high - low) / 8.0 <= most_bytes);
-    let thinned_later = if build == LEFT { at_stake(search, right, placement.moves[RIGHT]) } else { 0.0 };
+    // Only the right rows that the join's own filter would have kept are at stake.
+    let kept = if build == LEFT { key.coverage(LEFT, left.rows) } else { 0.0 };
+    let thinned_later = kept * at_stake(search, right, placement.moves[RIGHT]);
     let saved = key.coverage(RIGHT, source.rows) * (at_stake(search, left, placement.moves[LEFT]) + thinned_later);
     let pays =
         is_dense && saved > LEAST_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));

@@ -193,9 +193,7 @@ impl BuildRows {
                 condition.thin_groups(&Batch::new(payload.clone(), rows), &mut arm.starts, &mut arm.members);
             }
         }
-        // A band reads a matching row twice: for the residual, and for the output.
-        let reads_per_probe = if bounds.is_some() { 2.0 } else { 1.0 };
-        let is_read_often = spec.probes_per_row * reads_per_probe >= OFTEN;
+        let is_read_often = spec.probes_per_row >= OFTEN;
         let mut columns: Vec<_> = payload
             .into_iter()
             .zip(was_varied)
