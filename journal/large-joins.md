@@ -21,7 +21,25 @@ minute to the next**, so only alternating runs, or large factors, mean anything.
 .venv/bin/python bench/benchmarks/joins.py DIR --disable large_key_filter
 ```
 
-RESULTS
+Two alternating runs of each build, before rows were kept narrow as they move. The last four queries are `scattered`'s.
+
+| Query | Before | After |
+| --- | --- | --- |
+| `sparse_inner` | 3.25, 3.51 | 2.99, 2.67 |
+| `text_inner` | 6.85, 6.41 | 5.61, 5.28 |
+| `uuid_inner` | 7.01, 6.57 | 6.05, 5.74 |
+| `text_full` | 7.17, 6.74 | 6.27, 5.83 |
+| `text_anti` | 6.12, 5.73 | 5.60, 5.27 |
+| `composite_self` | 3.34, 3.15 | 1.98, 1.98 |
+| `text_quarter` | 3.72, 3.44 | 1.81, 1.87 |
+| `both_filtered` | 2.16, 2.10 | 1.65, 1.43 |
+| `scalar_selective` | 2.73, 2.86 | 0.95, 0.82 |
+| `mark_selective` | 2.35, 2.48 | 0.90, 0.77 |
+| `chain` | 2.81, 2.73 | 1.39, 1.40 |
+| `unbilled_deliveries` | 0.71, 0.75 | 0.35, 0.32 |
+| `dozen_joins` | 0.91, 0.84 | 0.88, 0.90 |
+| `contract_accrual` | 0.63, 0.63 | 0.74, 0.64 |
+| `receivables_aging` | 1.95, 1.86 | 1.86, 1.81 |
 
 ## Filters sized by true counts
 
@@ -92,4 +110,5 @@ preserved rows to be numbered, or both sides to be computed several times.
 - Every site holds the whole filter, of at most 32 MiB and a third of its query's share. That covers tens of millions of
   keys, however many segments there are.
 - A filter that turns out useless has still been built, at over 10 ns a key.
-- `dozen_joins` and `receivables_aging` did not change. Their profiles are flat, or belong to grouping.
+- `dozen_joins`, `contract_accrual` and `receivables_aging` did not change. Their profiles are flat, or belong to grouping.
+  Laying out a band's table in the order of its groups (`1bbce446`, which the figures above include) gained nothing, and was removed.
