@@ -131,7 +131,11 @@ fn at_stake(search: &Search, side: &Candidate, how: Move) -> f64 {
 
 impl Transfer<'_> {
     /// Puts the filter on `input`, which is that `side` before it moves, unless `source` must not be run twice.
-    pub fn apply(self, split: &Split, side: usize, input: Path, source: Path) -> Path {
+    pub fn apply(self, split: &Split, side: usize, input: Path, mut source: Path) -> Path {
+        // A filter takes a repeated key more cheaply than a grouping drops it.
+        if matches!(&source.operator, Operator::Aggregate { aggregates, partial: true, .. } if aggregates.is_empty()) {
+            source = Path::clone(&source.inputs[0]);
+        }
         // A mark belongs to the relation that it tests, but only the join with that relation makes it.
         let wanted = columns_of(self.keys.iter().map(|key| &split.keys()[*key].operands[1 - side].expr));
         if !is_repeatable_path(&source) || !wanted.is_subset(&ids(&source.columns)) {
