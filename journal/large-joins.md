@@ -72,7 +72,8 @@ planner could not choose the build side: scalar subqueries, and EXISTS under an 
 
 For an anti join the same operator makes the complement of an exact bitmap. In `unbilled_deliveries`, 58,675 rows then
 move instead of 14.8 million. It needs integer keys whose range is at most 32 million. A Bloom filter cannot serve, since
-a false positive would lose a row.
+a false positive would lose a row. In the `kestrel` close, whose events need not move, the same query went from about
+0.6 s to 0.8, so it is now done only for rows that would move.
 
 The first version had a mistake that would have deleted the wrong rows. A path inherits from its inputs which row ids
 are still on their own segment, so the second reading of a table vouched for the first, which had moved. It was found
@@ -100,6 +101,8 @@ that fits in memory is partitioned only if its rows are narrow.
 The build side of a join without keys is indexed once for each arm of an OR. All of a row's matches are then found in
 one step, so outer, semi, anti, mark and single joins work as they are. A rewrite into a union of joins would need the
 preserved rows to be numbered, or both sides to be computed several times.
+
+`or_left`, of 39,000 rows by 45,000, took 251 s by nested loop and takes 0.4.
 
 ## Still weak
 

@@ -114,8 +114,10 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
     let kept = if build == LEFT { key.coverage(LEFT, left.rows) } else { 0.0 };
     let thinned_later = kept * at_stake(search, right, placement.moves[RIGHT]);
     let saved = key.coverage(RIGHT, source.rows) * (at_stake(search, left, placement.moves[LEFT]) + thinned_later);
-    let pays =
-        is_dense && saved > LEAST_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));
+    // Rows that stay where they lie are often stored in the order of the key, and then their join is cheap already.
+    let pays = placement.moves[LEFT] != Move::Stay
+        && is_dense
+        && saved > LEAST_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));
     (pays || placer.forces_transfers()).then(|| Transfer { source, keys: vec![0], is_negated: true })
 }
 
