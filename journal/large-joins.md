@@ -41,6 +41,9 @@ Two alternating runs of each build, before rows were kept narrow as they move. T
 | `contract_accrual` | 0.63, 0.63 | 0.74, 0.64 |
 | `receivables_aging` | 1.95, 1.86 | 1.86, 1.81 |
 
+Six decks of the `kestrel` close, at 30 million events and 40 clients, took 53.9 to 57.5 processor seconds with the new
+rules and 53.5 to 57.7 without.
+
 ## Filters sized by true counts
 
 The small filter is made and united as before. Its builder now also hands out the 8-byte members that it can no longer
