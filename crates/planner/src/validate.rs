@@ -48,6 +48,7 @@ impl Validator {
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
             Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
             Operator::OnlyOn(_)
+            | Operator::Prefilter(_)
             | Operator::Series { split: true, .. }
             | Operator::PiecewiseWindow(_)
             | Operator::RangePartition(_)
@@ -103,6 +104,7 @@ impl Validator {
             | Operator::ReadParquet { .. }
             | Operator::Series { .. }
             | Operator::Filter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Aggregate { .. }
             | Operator::Window(_)

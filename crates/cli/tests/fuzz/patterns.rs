@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(32) {
+        let body = match dice.below(34) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -189,6 +189,29 @@ impl Scope<'_> {
                 let text = scope.column(|kind| kind == Text).unwrap_or_else(|| scope.leaf(Text)).sql;
                 let order = format!("1{}, ({text})::text", self.direction());
                 format!("{id}, length({text}) FROM {from}{filter} ORDER BY {order} LIMIT {}", 1 + dice.below(9))
+            }
+            31 => {
+                let arm = || {
+                    let more = dice.clause(25, || format!("AND {}", scope.condition()));
+                    format!("{} = {} {more}", key(), dice.pick(&few.columns[..3]).sql)
+                };
+                let either = format!("({} OR {} {})", arm(), arm(), dice.clause(30, || format!("OR {}", arm())));
+                match dice.pick(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "EXISTS", "NOT EXISTS"]) {
+                    join if join.ends_with("JOIN") => {
+                        format!("{id}, {few_id} FROM {from} {join} {} ON {either}{filter}", few.sql)
+                    }
+                    test => format!(
+                        "{id}, {} FROM {from} WHERE {test} (SELECT FROM {} WHERE {either}) {and}",
+                        key(),
+                        few.sql
+                    ),
+                }
+            }
+            32 => {
+                let only = plain.over(&other).filter(None);
+                let keys =
+                    format!("(SELECT {} AS k FROM {}{only}) known", dice.pick(&other.columns[..3]).sql, other.sql);
+                format!("{id}, {} FROM {from} WHERE NOT EXISTS (SELECT FROM {keys} WHERE k = {}) {and}", key(), key())
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

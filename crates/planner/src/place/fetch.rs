@@ -331,6 +331,8 @@ fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
             own.columns.iter().any(|(column, _)| scan.widths.contains_key(&column.id)).then(Vec::new)
         }
         Operator::Recursive { .. } => None,
+        // Its source is a second reading of some scan, for keys alone.
+        Operator::Prefilter(_) => Some([vec![0], way_to(&path.inputs[0], scan)?].concat()),
         _ => path.inputs.iter().enumerate().find_map(|(position, input)| {
             let mut way = way_to(input, scan)?;
             way.insert(0, position);
@@ -402,6 +404,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
         }
         Operator::Filter(_)
         | Operator::Join(_)
+        | Operator::Prefilter(_)
         | Operator::Window(_)
         | Operator::RangePartition(_)
         | Operator::PiecewiseWindow(_)
@@ -427,7 +430,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
 fn is_stopped_by(operator: &Operator, input: usize) -> bool {
     match operator.properties().flow {
         plan::Flow::Streaming => false,
-        plan::Flow::HashJoin => input == 1,
+        plan::Flow::HashJoin | plan::Flow::Prefilter => input == 1,
         _ => true,
     }
 }

@@ -4,16 +4,18 @@
 //! another seed, so a probe row is compared with one row of its group rather than with each.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
+use model::vocabulary::MOST_WORDS;
 use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
 use super::columns::{BuildColumn, Collecting};
+use super::disjunction::ArmIndex;
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
@@ -48,6 +50,8 @@ pub struct Table {
     pub members: Members,
     /// Present if the join has a band, and there was memory for it.
     pub bounds: Option<Bounds>,
+    /// Present if the join has a disjunction, and its keys could be computed.
+    pub arms: Option<Vec<ArmIndex>>,
     /// The build side's payload.
     pub columns: Vec<BuildColumn>,
     /// Kept only to confirm hashed matches.
@@ -81,10 +85,11 @@ impl BuildRows {
 
     pub fn new(spec: &JoinSpec) -> Self {
         let extents = spec.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
+        let columns = spec.build.layouts.iter().zip(&spec.is_varied);
         Self {
             batches: Vec::new(),
             rows: 0,
-            columns: spec.build.layouts.iter().copied().map(Collecting::new).collect(),
+            columns: columns.map(|(&layout, is_varied)| Collecting::new(layout, is_varied.load(Relaxed))).collect(),
             extents: extents.collect(),
         }
     }
@@ -112,9 +117,15 @@ impl BuildRows {
         let span = indexed_span(&Coding::choose(&self.extents, &spec.nulls_equal), spec);
         // Each row's group while the table is built, and its place among the members.
         let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
+        let index = index + spec.disjunction.as_ref().map_or(0, |disjunction| disjunction.bytes_for(self.rows));
         // Before there is an index, each column in turn is held twice while its pieces are joined.
         let columns = || self.columns.iter().map(Collecting::bytes);
         columns().sum::<usize>() + columns().fold(index, usize::max)
+    }
+
+    /// Whether a table of these rows would be a hash table, whose entries lie in no useful order.
+    pub fn needs_hashing(&self, spec: &JoinSpec) -> bool {
+        Index::is_hashed_for(indexed_span(&Coding::choose(&self.extents, &spec.nulls_equal), spec), self.rows)
     }
 
     /// Asks for [`Self::table_bytes`].
@@ -153,6 +164,10 @@ impl BuildRows {
 
     pub fn into_table(self, spec: &JoinSpec, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
+        let was_varied: Vec<bool> = self.columns.iter().map(|column| column.was_varied).collect();
+        for (column, is_varied) in self.columns.iter().zip(&spec.is_varied).skip(spec.build.payload_columns()) {
+            is_varied.fetch_or(!column.has_vocabulary(), Relaxed);
+        }
         let Grouped { whole, keys, coding, mut index, mut members } = self.group(spec)?;
         if rows > 0 && !spec.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
             spec.rules.record(Rule::PerfectHashJoin);
@@ -171,12 +186,27 @@ impl BuildRows {
             }
             _ => None,
         };
+        let disjunction = spec.disjunction.as_ref().filter(|_| rows > 1);
+        let mut arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
+        if let Some(condition) = &spec.build_condition {
+            for arm in arms.iter_mut().flatten() {
+                condition.thin_groups(&Batch::new(payload.clone(), rows), &mut arm.starts, &mut arm.members);
+            }
+        }
         let is_read_often = spec.probes_per_row >= OFTEN;
-        let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
+        let mut columns: Vec<_> = payload
+            .into_iter()
+            .zip(was_varied)
+            .map(|(column, is_varied)| BuildColumn::new(column, is_read_often, is_varied))
+            .collect();
+        for (column, is_varied) in columns.iter().zip(&spec.is_varied) {
+            is_varied.fetch_or(rows > 2 * MOST_WORDS && matches!(column, BuildColumn::Text { .. }), Relaxed);
+        }
         // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
         if is_read_often
             && spec.rules.is_enabled(Rule::BuildSideReordering)
             && keys.is_empty()
+            && arms.is_none()
             && !spec.tracks_build_rows()
             && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
             && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
@@ -189,10 +219,11 @@ impl BuildRows {
         let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
         let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
         let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
-        let bounds_bytes = bounds.as_deref().map_or(0, size_of_val);
-        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + bounds_bytes)?;
+        let arms_bytes = disjunction.map_or(0, |disjunction| disjunction.bytes_for(rows));
+        let residual_bytes = bounds.as_deref().map_or(0, size_of_val) + arms_bytes;
+        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + residual_bytes)?;
         let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
-        Ok(Table { coding, index, members, bounds, columns, keys, rows, widest_row, matched, _held: held })
+        Ok(Table { coding, index, members, bounds, arms, columns, keys, rows, widest_row, matched, _held: held })
     }
 }
 
@@ -209,6 +240,22 @@ fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, spec: &JoinSpec) -
     spec.build.layouts.iter().zip(columns).map(column).collect()
 }
 
+/// Lists the rows by group. Group `g` is `rows[starts[g]..starts[g + 1]]` of the pair `(starts, rows)` that it returns.
+pub fn members_by_group(group_of: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>) {
+    let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
+    // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
+    let mut starts = vec![0; groups + 2];
+    members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
+    (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
+    let mut rows = vec![0; starts[groups + 1] as usize];
+    for (&group, row) in members() {
+        let place = &mut starts[group as usize + 1];
+        rows[*place as usize] = row;
+        *place += 1;
+    }
+    (starts, rows)
+}
+
 impl Members {
     fn new(group_of: &[u32], groups: usize, one_is_enough: bool) -> Self {
         let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
@@ -220,16 +267,7 @@ impl Members {
             members().for_each(|(&group, row)| rows[group as usize] = row);
             return Members::One(rows);
         }
-        // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
-        let mut starts = vec![0; groups + 2];
-        members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
-        (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
-        let mut rows = vec![0; starts[groups + 1] as usize];
-        for (&group, row) in members() {
-            let place = &mut starts[group as usize + 1];
-            rows[*place as usize] = row;
-            *place += 1;
-        }
+        let (starts, rows) = members_by_group(group_of, groups);
         Members::Many { starts, rows }
     }
 
@@ -294,6 +332,7 @@ impl Table {
             index,
             members: Members::Identity,
             bounds: None,
+            arms: None,
             columns,
             keys,
             rows,
