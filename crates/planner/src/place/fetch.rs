@@ -44,6 +44,8 @@ pub const ADDRESS_BYTES: f64 = 12.0;
 /// Rows that are sorted by their ids cost no more to fetch than to scan. If they are at least this wide, and half of
 /// them are expected to be dropped, only the sort and the motions are at risk.
 const WIDE_BYTES: f64 = 128.0;
+/// For one scan. A second can serve the columns that are read on the way to the first.
+const MOST_FETCHES: usize = 2;
 /// A saving of fewer nanoseconds does not pay for planning twice.
 const LEAST_SAVING: f64 = 300e3;
 
@@ -76,6 +78,8 @@ struct Step<'p> {
     joined: Rc<ColumnSet>,
     /// Whether its rows will be moved before anything depends on where they are.
     is_free_to_move: bool,
+    /// Whether a limit above may stop reading its rows.
+    may_be_cut_short: bool,
 }
 
 /// A stored column that nothing has read so far, under one of the names that projections have given it.
@@ -104,22 +108,16 @@ struct Spot {
 }
 
 impl Planner<'_> {
-    /// Adds a fetch for each scan that gains by one. Returns the scanned columns that are now fetched.
+    /// Adds the fetches that pay. Returns the scanned columns that are now fetched.
     pub(super) fn add_fetches(&mut self, root: &mut Path) -> ColumnSet {
         let mut deferred = ColumnSet::new();
         for scan in std::mem::take(&mut self.wide_scans) {
-            let top = Step {
-                path: root,
-                position: 0,
-                gang: Gang::Coordinator,
-                wanted: Rc::new(ids(self.outputs)),
-                joined: Rc::default(),
-                is_free_to_move: false,
-            };
-            let Some(steps) = way_to(root, &scan).map(|way| steps_along(top, &way)) else { continue };
-            let Some(spot) = self.best_spot(&steps, &scan) else { continue };
-            deferred.extend(spot.fetched.iter().map(|column| column.scanned));
-            *root = self.with_fetch(&steps, &spot);
+            for _ in 0..MOST_FETCHES {
+                let Some(steps) = way_to(root, &scan).map(|way| steps_along(root, self.outputs, &way)) else { break };
+                let Some(spot) = self.best_spot(&steps, &scan) else { break };
+                deferred.extend(spot.fetched.iter().map(|column| column.scanned));
+                *root = self.with_fetch(&steps, &spot);
+            }
         }
         deferred
     }
@@ -151,7 +149,7 @@ impl Planner<'_> {
     fn spots(&self, steps: &[Step], stored: &Stored) -> Vec<Spot> {
         let leaf = &steps[steps.len() - 1];
         let mut carried = stored_columns(scan_of(leaf));
-        carried.retain(|column| !leaf.joined.contains(&column.name.id));
+        carried.retain(|column| leaf.path.columns.contains(&column.name) && !leaf.joined.contains(&column.name.id));
         let blocks = Blocks { count: self.share_of(leaf) * stored.rows / stored.block_rows, rows: stored.block_rows };
         let mut scanned_rows = leaf.path.rows * self.share_of(leaf);
         // The cost of carrying one byte of each row as far as the current step.
@@ -195,7 +193,9 @@ impl Planner<'_> {
                 + byte_cost * (width - ADDRESS_BYTES);
             let is_safe = !is_ordered && width >= WIDE_BYTES && 2.0 * volume.rows <= scanned_rows;
             let at_risk = if is_safe { late - fetch_cost } else { late };
-            let is_clear = early - late > at_risk.max(LEAST_SAVING);
+            // The sort would read every row, where the limit would have ended the scan.
+            let defeats_limit = step.may_be_cut_short && !has_stopped;
+            let is_clear = early - late > at_risk.max(LEAST_SAVING) && !defeats_limit;
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
             spots.push(Spot {
                 depth,
@@ -336,8 +336,16 @@ fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
     }
 }
 
-fn steps_along<'p>(top: Step<'p>, way: &[usize]) -> Vec<Step<'p>> {
-    let mut steps = vec![top];
+fn steps_along<'p>(root: &'p Path, outputs: &[Column], way: &[usize]) -> Vec<Step<'p>> {
+    let mut steps = vec![Step {
+        path: root,
+        position: 0,
+        gang: Gang::Coordinator,
+        wanted: Rc::new(ids(outputs)),
+        joined: Rc::default(),
+        is_free_to_move: false,
+        may_be_cut_short: false,
+    }];
     for &position in way {
         let above = &steps[steps.len() - 1];
         let operator = &above.path.operator;
@@ -366,6 +374,8 @@ fn steps_along<'p>(top: Step<'p>, way: &[usize]) -> Vec<Step<'p>> {
                 above.joined.clone()
             },
             is_free_to_move,
+            may_be_cut_short: matches!(operator, Operator::Limit { limit: Some(_), .. })
+                || above.may_be_cut_short && !is_stopped_by(operator, position),
         });
     }
     steps
