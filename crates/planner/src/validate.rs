@@ -42,7 +42,11 @@ impl Validator {
     fn check_sites(&mut self, node: &Node, gang: Gang) -> Result<()> {
         let require = |holds: bool, claim: &str| require(holds, node, claim);
         match &node.operator {
-            Operator::Scan(_) | Operator::Fetch(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
+            Operator::Fetch(fetch) => require(
+                gang != Gang::Coordinator && is_at_home(&node.inputs[0], fetch.row_id, gang),
+                "a row is fetched where it was scanned",
+            ),
+            Operator::Scan(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
@@ -127,6 +131,14 @@ fn check_columns(node: &Node) -> Result<()> {
         require(inputs.iter().all(|input| layouts(input) == layouts(columns)), node, "inputs match by position")?;
     }
     Ok(())
+}
+
+/// Whether the last motion that a row id went through, if any, could have taken it to the segment that made it.
+fn is_at_home(node: &Node, row_id: Column, gang: Gang) -> bool {
+    match &node.operator {
+        Operator::Motion(motion) => matches!(motion.routing, Routing::Explicit(_)) || matches!(gang, Gang::One(_)),
+        _ => node.inputs.iter().all(|input| !input.columns.contains(&row_id) || is_at_home(input, row_id, gang)),
+    }
 }
 
 fn is_copied(node: &Node) -> bool {
