@@ -185,9 +185,10 @@ impl Planner<'_> {
             let share = if has_moved { self.share_of(leaf) } else { self.share_of(step) };
             let volume = Volume { rows: (rows * share).max(1.0), width };
             let fetch_cost = cost::fetch(volume, fetched.len(), blocks, is_ordered);
-            let mut late = fetch_cost + cost::sort(Volume { width: ADDRESS_BYTES, ..volume });
+            let other_width = (self.wanted_width(step) - width).max(0.0) + ADDRESS_BYTES;
+            let mut late = fetch_cost + cost::sort(Volume { width: other_width, ..volume });
             if has_moved {
-                late += self.cost_of_returning(step, Volume { rows, width });
+                late += self.cost_of_returning(step, Volume { rows, width: other_width }, width);
             }
             let early = cost::fetch(Volume { rows: scanned_rows, width }, fetched.len(), blocks, false)
                 + byte_cost * (width - ADDRESS_BYTES);
@@ -233,12 +234,18 @@ impl Planner<'_> {
         cost::carry(held, copied)
     }
 
-    /// The cost of sending addresses to their segments, and of gathering the rows again unless they are free to stay.
-    fn cost_of_returning(&self, step: &Step, rows: Volume) -> f64 {
+    /// The width of the columns that a step must output, without any fetch above it.
+    fn wanted_width(&self, step: &Step) -> f64 {
+        let wanted = step.path.columns.iter().filter(|column| step.wanted.contains(&column.id));
+        wanted.map(|column| self.scanned_widths.get(&column.id).copied().unwrap_or(ADDRESS_BYTES)).sum()
+    }
+
+    /// The cost of sending rows to their segments, and of gathering them with the fetched columns unless they may stay.
+    fn cost_of_returning(&self, step: &Step, rows: Volume, fetched_width: f64) -> f64 {
         let from = step.path.locus.sites;
-        let addresses = Volume { width: ADDRESS_BYTES, ..rows };
-        let out = self.cluster.motion_cost(from, Move::Redistribute, addresses, self.cluster.share(Sites::Spread), 0.0);
-        let back = self.cluster.motion_cost(Sites::Spread, Move::Gather, rows, 1.0, 0.0);
+        let whole_rows = Volume { width: rows.width + fetched_width, ..rows };
+        let out = self.cluster.motion_cost(from, Move::Redistribute, rows, self.cluster.share(Sites::Spread), 0.0);
+        let back = self.cluster.motion_cost(Sites::Spread, Move::Gather, whole_rows, 1.0, 0.0);
         if step.gang == Gang::All { out } else { out + back }
     }
 

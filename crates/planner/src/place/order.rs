@@ -1,17 +1,24 @@
 //! Places sorts and limits.
 //!
 //! Segments sort their own rows, and whichever gather comes next merges them. Under a limit, each segment sends no
-//! more rows than could be wanted.
+//! more rows than could be wanted. What a limit ends early is costed accordingly, or admission would take the first
+//! few rows of a large table for a heavy query.
+
+use std::rc::Rc;
 
 use expr::{Expr, SortKey};
 use model::{Result, Rule, SqlError};
+use plan::Flow;
 use plan::logical::Logical;
-use plan::physical::Operator;
+use plan::physical::{Operator, Scan};
 
 use super::Planner;
 use crate::cost;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
+
+/// A limit is expected to read this many times the rows that it needs by the estimates, since filters may keep fewer.
+const CAUTION: f64 = 10.0;
 
 impl Planner<'_> {
     pub(super) fn sort(
@@ -33,11 +40,23 @@ impl Planner<'_> {
             let volume = self.volume(&path, profile.width());
             let kept = limit.map_or(1.0, |limit| (limit as f64 / volume.rows).min(1.0));
             let rows = path.rows * kept;
-            let cost = cost::sort(volume.times(kept)) + cost::evaluate(volume.rows, 8);
+            let read = match (&path.operator, keys.first()) {
+                (Operator::Scan(scan), Some(key)) if self.may_bound(scan) => {
+                    (1.0 - profile.of(&key.expr).clustering + CAUTION * kept).min(1.0)
+                }
+                _ => 1.0,
+            };
+            let path = cut_short(path, read);
+            let cost = cost::sort(volume.times(kept)) + cost::evaluate(volume.rows * read, 8);
             path.then(Operator::Sort { keys: keys.clone(), limit }, rows, cost)
         });
         let sorted = sorted.collect();
         Ok(Choices::new(profile, sorted))
+    }
+
+    /// Whether a top-N's bound can reach this scan, which then reads little of a table that is stored in the sort's order.
+    fn may_bound(&self, scan: &Scan) -> bool {
+        self.rules().is_enabled(Rule::TopNPruning) && !scan.filters.iter().any(Expr::can_fail)
     }
 
     pub(super) fn limit(&mut self, input: Logical, offset: u64, limit: Option<u64>, home: Sites) -> Result<Choices> {
@@ -61,6 +80,10 @@ impl Planner<'_> {
         profile.columns.values_mut().for_each(|column| column.is_scanned = false);
         let limited = paths.into_iter().map(|path| {
             let mut path = self.pin(path);
+            if let Some(wanted) = wanted {
+                let share = CAUTION * wanted as f64 / self.rows_per_site(&path);
+                path = cut_short(path, share.min(1.0));
+            }
             if path.locus.sites == Sites::Spread {
                 let is_limited = matches!(path.operator, Operator::Sort { limit: Some(_), .. });
                 if wanted.is_some() && !is_limited && self.rules().is_enabled(Rule::PartialLimit) {
@@ -76,6 +99,24 @@ impl Planner<'_> {
         let limited = limited.collect();
         Ok(Choices::new(profile, limited))
     }
+}
+
+/// Lowers a path's cost to that of making only a share of its rows. What must be done before the first row costs the same.
+fn cut_short(mut path: Path, share: f64) -> Path {
+    let (streamed, own_share) = match path.operator.properties().flow {
+        _ if share >= 1.0 => return path,
+        Flow::Streaming => (path.inputs.len(), share),
+        Flow::HashJoin => (1, share.max(path.inputs[1].rows / (path.inputs[0].rows + path.inputs[1].rows))),
+        Flow::Breaker(_) | Flow::Spool(_) | Flow::Recursive => return path,
+    };
+    let cost_of_inputs = |path: &Path| path.inputs.iter().map(|input| input.cost).sum::<f64>();
+    let own_cost = path.cost - cost_of_inputs(&path);
+    for input in &mut path.inputs[..streamed] {
+        *input = Rc::new(cut_short(Path::clone(input), share));
+    }
+    // A join's own cost is negative if its run-time filters save more than it costs. That saving shrinks with the scan.
+    path.cost = cost_of_inputs(&path) + own_cost * if own_cost < 0.0 { share } else { own_share };
+    path
 }
 
 /// Whether a path changes a table. Such a path must not be put under a limit, which stops its input early.

@@ -38,3 +38,12 @@ fn a_sort_of_every_row_carries_its_columns() {
                   ->  Scan on shipment_event
     ");
 }
+
+#[test]
+fn a_limit_that_ends_a_scan_early_is_not_costed_as_the_whole_scan() {
+    let cost = |sql: &str| freight().plan(sql).unwrap().plan.cost;
+    let whole = cost("SELECT * FROM shipment_event");
+    assert!(cost("SELECT * FROM shipment_event LIMIT 10") < whole / 1000.0);
+    let grouped = "SELECT shipment_id, count(*) FROM shipment_event GROUP BY 1";
+    assert!(cost(&format!("{grouped} LIMIT 10")) > cost("SELECT count(shipment_id) FROM shipment_event"));
+}
