@@ -15,6 +15,7 @@ use model::{Batch, ColumnNumber, Result, Value};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
+pub(crate) use distinct::scramble;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;
