@@ -49,21 +49,30 @@ the same build. Answers were the same in every column.
 | `freshness`: counts and extremes | 62 | 55 to 71 | 6 to 9 |
 | A join whose residual keeps 179 rows of 3 million | 6,210 | 437 | 423 |
 
+Those figures are from before [text was stored in larger blocks](text-storage.md). On the narrow workloads, alternating each query with the rules and without showed
+no difference beyond the noise of about 10%, apart from one mistake, which is described below.
+
 With 40 clients and no writer, one run of 4 decks gave 22,800 queries an hour with those rules, and 30,200 once text was costed by its length. The 95th
 percentile of the short queries was 6.4 and 4.7 seconds. That is all `search_recent_notes`, which takes half a processor second and so waits among
-the long queries; every other short query was under 1.2 seconds.
+the long queries; every other short query was under 1.2 seconds. Forty clients that sorted, joined, windowed and paged whole wide rows
+had no failure, and no segment passed 202 MiB, so the failure for memory that was once seen on another wide table was not reproduced.
 
 ## Wrong guesses
 
 - The first cost test asked a fetch to halve the cost. The join in the last row is estimated to keep a ninth of its rows, which touches every block, so it
   stayed at 6 seconds. For wide rows in the order of their ids, the test now counts only the sort and the motions as at risk.
+- Narrow columns were at first fetched late after any selective join. `reconciliation/carrier_match` has a join that keeps 90 times its estimate, and went
+  from 521 ms to 965. Without a limit, the columns must now come to 128 bytes. The cost of the sort and the motion had also left out the columns that are not fetched.
 - `SELECT upper(payload) ... ORDER BY t LIMIT 10` still read `payload`, because the projection lies beneath the sort. `projection_after_limit` moves it: 1,135 ms to 77.
 - The long waits under load looked like an error in admission's estimate of memory. They came from its estimate of work, in both directions. Top-Ns
   were really heavy, and searches of long text were costed as if the text were short, so they clogged the class of the smallest long queries. Text is now costed by its length.
+  A bare `LIMIT 10` over a join was costed as the whole join: it took 30 ms alone, and waited 23 s among 40 heavy queries. What a limit ends early is now costed at ten times
+  the share that it should need. The price is that a filter which matches nothing is admitted as short, and then scans the table.
 - Ordering a scan's filters by the length of their text gained nothing on `search_recent_notes` (83 ms against 80), and was removed.
 
 ## What is left
 
 - An expression that can fail, such as `substr` or a cast, stays beneath the sort so that it fails as it does in PostgreSQL. It is computed for every row, and it keeps the bound from the scan.
 - A bound does not cross a motion or reach a join's build side. Nothing is fetched through UNION ALL, a stored WITH query or a grouping, nor in an UPDATE or DELETE.
-- The planner does not know what the bound and the totals save, so admission still judges those queries by a scan of their keys.
+- The planner does not know what the totals save, so admission still judges those queries by a scan of their columns. A block with one deleted row is scanned.
+- Rows that an outer join extended with NULLs all go to one segment to be fetched.

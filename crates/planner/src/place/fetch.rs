@@ -41,9 +41,11 @@ use crate::scalar::{ColumnSet, ids};
 
 /// A row id and a segment's id.
 pub const ADDRESS_BYTES: f64 = 12.0;
-/// Rows that are sorted by their ids cost no more to fetch than to scan. If they are at least this wide, and half of
-/// them are expected to be dropped, only the sort and the motions are at risk.
+/// Unless a limit bounds the rows, only columns this wide together are fetched late. Narrower ones gain too little to be
+/// worth a sort and a motion of far more rows than were estimated.
 const WIDE_BYTES: f64 = 128.0;
+/// About what a block of a wide table holds for each of its columns.
+const BLOCK_BYTES_PER_COLUMN: usize = 32 << 10;
 /// For one scan. A second can serve the columns that are read on the way to the first.
 const MOST_FETCHES: usize = 2;
 /// A saving of fewer nanoseconds does not pay for planning twice.
@@ -61,7 +63,9 @@ pub struct Stored {
 impl Stored {
     pub(super) fn new(widths: HashMap<ColumnId, f64>, rows: f64, statistics: Option<&TableStatistics>) -> Self {
         let row_bytes: f64 = statistics.iter().flat_map(|table| table.columns.values()).map(|it| it.width).sum();
-        Self { widths, rows, block_rows: (BATCH_BYTES as f64 / row_bytes).clamp(1.0, BATCH_ROWS as f64) }
+        let columns = statistics.map_or(0, |table| table.columns.len());
+        let block_bytes = (columns * BLOCK_BYTES_PER_COLUMN).max(BATCH_BYTES);
+        Self { widths, rows, block_rows: (block_bytes as f64 / row_bytes).clamp(1.0, BATCH_ROWS as f64) }
     }
 }
 
@@ -192,11 +196,14 @@ impl Planner<'_> {
             }
             let early = cost::fetch(Volume { rows: scanned_rows, width }, fetched.len(), blocks, false)
                 + byte_cost * (width - ADDRESS_BYTES);
-            let is_safe = !is_ordered && width >= WIDE_BYTES && 2.0 * volume.rows <= scanned_rows;
+            // Rows that are sorted by their ids cost no more to fetch than to scan, so only the rest is at risk.
+            let is_safe = !is_ordered && 2.0 * volume.rows <= scanned_rows;
             let at_risk = if is_safe { late - fetch_cost } else { late };
             // The sort would read every row, where the limit would have ended the scan.
             let defeats_limit = step.may_be_cut_short && !has_stopped;
-            let is_clear = early - late > at_risk.max(LEAST_SAVING) && !defeats_limit;
+            let is_clear = early - late > at_risk.max(LEAST_SAVING)
+                && !defeats_limit
+                && (most_rows.is_some() || width >= WIDE_BYTES);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
             spots.push(Spot {
                 depth,

@@ -47,3 +47,10 @@ fn a_limit_that_ends_a_scan_early_is_not_costed_as_the_whole_scan() {
     let grouped = "SELECT shipment_id, count(*) FROM shipment_event GROUP BY 1";
     assert!(cost(&format!("{grouped} LIMIT 10")) > cost("SELECT count(shipment_id) FROM shipment_event"));
 }
+
+#[test]
+fn narrow_columns_are_carried_through_a_join_that_only_an_estimate_calls_selective() {
+    let sql = "SELECT e.* FROM shipment_event e LEFT JOIN shipment s USING (shipment_id) \
+               WHERE coalesce(s.lane_id, 0) + e.event_id = 5";
+    assert!(!freight().explain(sql).contains("Fetch"));
+}
