@@ -14,6 +14,8 @@ CREATE TABLE everywhere (a int) DISTRIBUTED REPLICATED;
 INSERT INTO everywhere SELECT generate_series(1, 1000);
 CREATE TABLE long (id int, g int) DISTRIBUTED BY (id);
 INSERT INTO long SELECT n, n % 3 FROM generate_series(1, 300000) n;
+CREATE TABLE lopsided (id int, owner int) DISTRIBUTED BY (id);
+INSERT INTO lopsided SELECT n, CASE WHEN n % 20 < 11 THEN 0 WHEN n % 1000 < 999 THEN n % 5000 END FROM generate_series(1, 500000) n;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -88,6 +90,10 @@ SELECT a, a IN (SELECT b FROM tiny ORDER BY b LIMIT 3) FROM tiny;
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low DESC LIMIT 1) FROM tiny;
 -- does not fire: limit_before_inequality
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low LIMIT 1) FROM tiny;
+-- fires: array_agg_top_n
+SELECT d, (array_agg(tag ORDER BY k, id))[2], count(*) FROM fact GROUP BY d;
+-- does not fire: array_agg_top_n
+SELECT grp, (array_agg(name ORDER BY id))[1], cardinality(array_agg(name ORDER BY id)) FROM dim GROUP BY grp;
 -- fires: sum_without_zeros
 SELECT sum(CASE WHEN d < 5 THEN amount ELSE 0 END) FROM fact WHERE d IN (SELECT a FROM tiny);
 -- fires: sum_without_zeros
@@ -314,10 +320,29 @@ WHERE place <= 2;
 SELECT sum(total % id) FROM (SELECT id, sum(id) OVER (PARTITION BY g) AS total FROM long) l;
 -- does not fire: window_to_aggregate
 SELECT sum(total % id) FROM (SELECT id, max(id) OVER (PARTITION BY g ORDER BY id) AS total FROM long) l;
--- fires: parallel_prefix_sum
+-- fires: window_over_peer_groups
+SELECT sum(a % id), sum(b % id), sum(c % id), sum(d % id) FROM (
+    SELECT id, rank() OVER w AS a, dense_rank() OVER w AS b, sum(id) OVER (w RANGE 1 PRECEDING) AS c,
+        count(*) OVER (w GROUPS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) AS d
+    FROM long WINDOW w AS (ORDER BY g DESC)) l;
+-- does not fire: window_over_peer_groups
+SELECT sum(total) FROM (SELECT count(*) OVER (ORDER BY g ROWS UNBOUNDED PRECEDING) AS total FROM long) l;
+-- fires: piecewise_window
 SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id) AS total FROM long) l;
--- does not fire: parallel_prefix_sum
-SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDING) AS total FROM long) l;
+-- does not fire: piecewise_window
+SELECT sum(total % id) FROM (SELECT id, sum(g::float8) OVER (ORDER BY id)::bigint AS total FROM long) l;
+-- fires: common_key_window_split
+SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY owner ORDER BY id) AS total FROM lopsided) l;
+-- does not fire: common_key_window_split
+SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY nullif(owner, 0) ORDER BY id) AS total FROM lopsided) l;
+-- fires: weighted_percentiles
+SELECT mode() WITHIN GROUP (ORDER BY id % 1001 / 2 DESC), percentile_disc(0.4) WITHIN GROUP (ORDER BY g), sum(id) FROM long;
+-- does not fire: weighted_percentiles
+SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY g), length(string_agg(g::text, '')) FROM long;
+-- fires: percentile_coarsening
+SELECT percentile_disc(ARRAY[0, 0.3, 0.5]) WITHIN GROUP (ORDER BY id::text DESC), count(*) FROM long;
+-- does not fire: percentile_coarsening
+SELECT mode() WITHIN GROUP (ORDER BY id / 2) FROM long;
 
 -- Scans.
 
@@ -438,6 +463,10 @@ SELECT id, name FROM dim WHERE id = 7 ORDER BY name;
 SELECT name FROM dim ORDER BY name DESC;
 -- does not fire: string_prefix_sort
 SELECT tag, id FROM fact WHERE id < 2000 ORDER BY tag, id;
+-- fires: hashed_window_partitions
+SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY v % 1000 * 1000003, tag ORDER BY k, id) AS step FROM fact) f;
+-- does not fire: hashed_window_partitions
+SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS step FROM fact) f;
 
 -- Evaluation of expressions.
 

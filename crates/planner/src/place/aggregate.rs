@@ -32,13 +32,13 @@ pub struct LocalGroups {
     pub table: Volume,
 }
 
-struct Grouping<'a> {
-    keys: &'a [Column],
-    aggregates: &'a [(Column, Aggregate)],
-    input: &'a Profile,
-    input_width: f64,
-    output: &'a Profile,
-    home: Sites,
+pub(super) struct Grouping<'a> {
+    pub keys: &'a [Column],
+    pub aggregates: &'a [(Column, Aggregate)],
+    pub input: &'a Profile,
+    pub input_width: f64,
+    pub output: &'a Profile,
+    pub home: Sites,
 }
 
 impl Planner<'_> {
@@ -75,7 +75,10 @@ impl Planner<'_> {
             let expanded = expand_postponed(input, keys, aggregates, self.columns, rules);
             return self.plan_towards(expanded, home);
         }
-        let mut candidates = paths.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
+        let mut candidates = paths
+            .into_iter()
+            .flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping)))
+            .collect_vec();
         if let Some(Combination { combining, repairs, .. }) = &early {
             let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
             let grouped = aggregated.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
@@ -112,7 +115,7 @@ impl Planner<'_> {
         self.cluster.is_even(combinations(&keys, profile.rows), largest_share)
     }
 
-    fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
+    pub(super) fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
         let Grouping { keys, aggregates, input_width, output, .. } = *grouping;
         let same_on_every_copy = aggregates.iter().all(|(_, aggregate)| is_repeatable(aggregate))
             && keys.iter().all(|key| equal_means_same(key.ty));
