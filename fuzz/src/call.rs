@@ -19,6 +19,7 @@ const CALLS: &[fn(&[u8]) -> bool] = &[
     is_call_or_reply::<segment_api::Describe>,
     is_call_or_reply::<segment_api::Measure>,
     is_call_or_reply::<segment_api::GetProcessHealth>,
+    is_call_or_reply::<executor::ObserveJob>,
 ];
 
 pub fn run(input: &[u8]) -> bool {

@@ -17,11 +17,12 @@ use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Plan};
 use planner::{NodeActuals, Planned};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
 use crate::read_view::ReadView;
+use crate::replanning::Started;
 use crate::rows::{Delivery, Spool, deliver};
 use crate::status::QueryRecord;
 
@@ -49,11 +50,13 @@ pub(crate) struct Attempt<'a> {
     pub is_probe: bool,
     /// Whether an earlier attempt was refused memory.
     pub is_memory_retry: bool,
+    /// Is told when the attempt has been admitted, if somebody watches it.
+    pub watcher: Option<oneshot::Sender<Started>>,
 }
 
 /// An attempt that succeeded. Its reports are complete unless its rows were streamed.
 pub struct Finished {
-    pub planned: Planned,
+    pub planned: Arc<Planned>,
     /// The number under which the segments hold what it wrote.
     pub statement: StatementNumber,
     pub reports: Reports,
@@ -79,7 +82,7 @@ struct Participants {
 }
 
 impl Attempt<'_> {
-    pub(crate) async fn run(self, planned: Planned, client_data: Option<ClientData>) -> Result<Finished> {
+    pub(crate) async fn run(mut self, planned: Arc<Planned>, client_data: Option<ClientData>) -> Result<Finished> {
         let segments = planned.plan.participants();
         let (own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
         let (sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
@@ -92,6 +95,11 @@ impl Attempt<'_> {
         let participants = Participants { routes: self.find_routes(&segments).await?, segments };
 
         let query = self.record.start();
+        if let Some(watcher) = self.watcher.take() {
+            let segments = participants.iter().map(|(segment, route)| (segment, route.address.clone())).collect();
+            // A watcher that has gone needs no news.
+            let _ = watcher.send(Started { query, segments });
+        }
         let began = Instant::now();
         let job = self.job(query, sent_plan, sent_memory.size(), need, &participants);
         let _messages = self.reserve_messages(&job, participants.segments.len())?;

@@ -7,6 +7,7 @@
 //! | `query` | plans a query, and decides whether to run it again after a failure |
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
+//! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
 //! | `rows` | carries the result to the client |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
@@ -22,6 +23,7 @@ mod probes;
 mod query;
 mod read_view;
 mod registry;
+mod replanning;
 mod rows;
 mod stage;
 mod statistics;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use memory::Reservation;
 use model::Result;
-use planner::{Prober, Rewritten};
+use planner::{Feedback, Prober, Rewritten};
 use tokio::sync::Semaphore;
 
 use crate::attempt::Attempt;
@@ -122,9 +122,9 @@ impl Dispatch {
     /// Runs a probe. It has an id of its own, and is admitted after every query that can start.
     async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
         let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
-        let (planned, _plan_memory) = self.plan_from(options, Some(query)).await?;
+        let (planned, _plan_memory) = self.plan_in(&self.context, options, Some(query), &Feedback::default()).await?;
         let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, false) };
-        let finished = attempt.run(planned, None).await?;
+        let finished = attempt.run(planned.into(), None).await?;
         Ok(finished.spool.rows_pushed() == 0)
     }
 }

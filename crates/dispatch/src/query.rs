@@ -1,12 +1,13 @@
 //! Plans a bound query and runs it, again if need be.
 //!
-//! A query is run again for one of four reasons, and only while its client has seen none of its rows:
+//! A query is run again for one of five reasons, and only while its client has seen none of its rows:
 //!
 //! - A segment was lost. The query waits for the failover.
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
 //!   worker and a generous minimum.
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
+//! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
 //!
 //! Each retry plans the query anew and restarts all of its stages.
 
@@ -21,13 +22,16 @@ use model::catalog::Table;
 use model::statistics::TableStatistics;
 use model::{Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{Logical, Query};
-use planner::{Planned, Rewritten};
+use planner::{Feedback, Planned, Rewritten};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::attempt::{Attempt, ClientData, Finished};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
+use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
+use crate::replanning::{History, Running};
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::status::QueryRecord;
 
@@ -49,6 +53,13 @@ pub struct Dispatch {
     pub record: Arc<QueryRecord>,
     /// Accounts for `query`.
     pub _query_memory: Option<Arc<Reservation>>,
+}
+
+/// How the run of one plan ended, if it did not fail.
+enum Ending {
+    Finished(Finished),
+    HasEmptyInput(SmallerPlan),
+    Misestimated(History),
 }
 
 pub fn fields(query: &Query) -> Fields {
@@ -138,14 +149,16 @@ impl Dispatch {
 
     /// Returns the plan, and the reservation that accounts for it.
     pub async fn plan(&self, options: planner::Options) -> Result<(Planned, Reservation)> {
-        self.plan_from(options, None).await
+        self.plan_in(&self.context, options, None, &Feedback::default()).await
     }
 
     /// Plans `rewritten`, which was made from the query, or else the query itself.
-    pub(crate) async fn plan_from(
+    pub(crate) async fn plan_in(
         &self,
+        context: &expr::Context,
         options: planner::Options,
         rewritten: Option<&Rewritten>,
+        feedback: &Feedback,
     ) -> Result<(Planned, Reservation)> {
         self.prepare_system_functions().await?;
         let statistics = self.statistics().await;
@@ -160,7 +173,8 @@ impl Dispatch {
             segments,
             any_segment: any_segment.unwrap_or(SegmentId(first)),
             statistics: &statistics,
-            context: &self.context,
+            feedback,
+            context,
             options,
         };
         if let Some(rewritten) = rewritten {
@@ -198,7 +212,7 @@ impl Dispatch {
         Ok(())
     }
 
-    /// Plans the query and runs it. Each time that probes find a smaller plan, that one is run instead.
+    /// Plans the query and runs it. Each time that probes or true sizes lead to a better plan, that one is run instead.
     async fn attempt(
         &self,
         options: planner::Options,
@@ -211,21 +225,50 @@ impl Dispatch {
             copy_files::load_of(&self.query).is_none() && self.context.rules.is_enabled(Rule::EmptinessProbes);
         let mut smaller =
             if may_probe && options.force_probes { Box::pin(self.probe_at_once(options)).await } else { None };
+        let mut history = History::default();
+        if options.force_replanning {
+            let trial = Box::pin(self.trial_run(options, smaller.as_ref().map(|(plan, _)| plan)));
+            history = trial.await.unwrap_or_default();
+        }
         loop {
             let current = smaller.as_ref().map(|(plan, _)| plan);
             let run = async {
-                let (planned, _plan_memory) = self.plan_from(options, current).await?;
-                self.attempt_of(&self.record, delivery, is_memory_retry).run(planned, client_data.take()).await
+                if !history.revisions.is_empty() {
+                    self.context.rules.record(Rule::Replanning);
+                }
+                let (planned, _plan_memory) = self.plan_in(&self.context, options, current, &history.feedback).await?;
+                let planned = Arc::new(Planned { revisions: history.revisions.clone(), ..planned });
+                let attempt = self.attempt_of(&self.record, delivery, is_memory_retry);
+                if !self.may_replan(&planned, &history) {
+                    return attempt.run(planned, client_data.take()).await.map(Ending::Finished);
+                }
+                let (watcher, started) = oneshot::channel();
+                let running = Running { options, rewritten: current, history: &history, planned: planned.clone() };
+                let watch = Box::pin(self.watch(running, started, delivery));
+                tokio::select! {
+                    biased;
+                    outcome = Attempt { watcher: Some(watcher), ..attempt }.run(planned, None) => outcome.map(Ending::Finished),
+                    Some(revised) = watch => Ok(Ending::Misestimated(revised)),
+                }
             };
             let probes = Box::pin(self.probe_when_slow(options, current, delivery));
-            let found = tokio::select! {
+            let ending = tokio::select! {
                 biased;
-                outcome = run => return outcome,
-                Some(found) = probes, if may_probe => found,
+                ending = run => ending?,
+                Some(found) = probes, if may_probe => Ending::HasEmptyInput(found),
             };
+            match ending {
+                Ending::Finished(finished) => return Ok(finished),
+                Ending::HasEmptyInput(found) => {
+                    self.record.retry(&"an input of one of its joins is empty");
+                    smaller = Some(found);
+                }
+                Ending::Misestimated(revised) => {
+                    self.record.retry(&"its true sizes make another plan far cheaper");
+                    history = revised;
+                }
+            }
             assert!(!delivery.has_begun(), "a query is never restarted once its client has seen a row");
-            self.record.retry(&"an input of one of its joins is empty");
-            smaller = Some(found);
         }
     }
 
@@ -246,6 +289,7 @@ impl Dispatch {
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
             is_memory_retry,
+            watcher: None,
         }
     }
 }

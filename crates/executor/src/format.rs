@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use model::call::Address;
 use model::{QueryId, RuleSet, SegmentStamp, Site};
-use plan::physical::{NodeMetrics, Plan};
+use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::Job;
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
+use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
 
 model::formats! {
@@ -29,6 +30,7 @@ model::formats! {
         1 => motion_buffer_bytes: usize,
         2 => file_rows: u32,
         3 => reencode: Option<NonZeroU32>,
+        #[since(V2)] 45 => reports_observations: bool,
     }
 
     struct JobReport {
@@ -36,9 +38,11 @@ model::formats! {
         1 => wrote: bool,
         2 => load: LoadCounters,
         3 => fired: RuleSet,
+        #[since(V2)] 45 => observations: Vec<NodeObservation>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }
+    #[since(V2)] call ObserveJob { 0 => query: QueryId, 1 => scans: Vec<NodeId> }
     call ListJobs { 0 => with_nodes: bool }
 
     struct JobProgress {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::call::Address;
 use model::{Batch, QueryId, Result, RuleSet, Site};
-use plan::physical::{NodeMetrics, Plan};
+use plan::physical::{NodeMetrics, NodeObservation, Plan};
 use tokio::sync::mpsc;
 
 use crate::tables::Tables;
@@ -37,6 +37,8 @@ pub struct Tuning {
     pub file_rows: u32,
     /// For tests: the seed by which batches are given random forms between operators.
     pub reencode: Option<NonZeroU32>,
+    /// For tests: whether each site samples all of its scans at the end, and reports its observations.
+    pub reports_observations: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +49,8 @@ pub struct JobReport {
     pub load: LoadCounters,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
+    /// Empty unless [`Tuning::reports_observations`] is set.
+    pub observations: Vec<NodeObservation>,
 }
 
 /// What a COPY has got through on one site.

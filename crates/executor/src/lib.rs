@@ -24,5 +24,6 @@ pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
 pub use runtime::executor::Executor;
 pub use runtime::memory_need::{MemoryNeed, memory_need};
+pub use runtime::observation::{OBSERVED_SEGMENTS, ObserveJob};
 pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use tables::{NewFile, Tables};

@@ -10,8 +10,8 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
-    Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, NodeObservation, Operator,
+    PartitionTopN, Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -200,6 +200,18 @@ model::formats! {
         1 => Stay(0 => hashes: Vec<u64>),
         2 => Broadcast(0 => hashes: Vec<u64>),
     }
+
+    struct NodeObservation {
+        0 => node: NodeId,
+        1 => rows: u64,
+        2 => done: f64,
+        3 => busy_nanos: u64,
+        4 => sampled_keys: u32,
+        5 => repeated_keys: Vec<(u64, u32)>,
+        6 => sample: Option<ScanSample>,
+    }
+
+    struct ScanSample { 0 => population: u64, 1 => tried: u64, 2 => passed: u64 }
 
     struct NodeMetrics {
         0 => node: NodeId,

@@ -418,3 +418,33 @@ pub struct NodeMetrics {
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
 }
+
+/// What one site has seen of one node so far, for comparing with the planner's estimates.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    pub node: NodeId,
+    pub rows: u64,
+    /// It is 1 once the node has output all of its rows. Before that it is the share read for a scan, and otherwise 0.
+    pub done: f64,
+    pub busy_nanos: u64,
+    /// For a redistribution: how many of the rows that this site sent had their keys sampled ...
+    pub sampled_keys: u32,
+    /// ... and the [`model::distribution`] hashes that the sample has more than once, with their counts.
+    pub repeated_keys: Vec<(u64, u32)>,
+    pub sample: Option<ScanSample>,
+}
+
+impl NodeObservation {
+    pub fn unopened(node: NodeId) -> Self {
+        Self { node, rows: 0, done: 0.0, busy_nanos: 0, sampled_keys: 0, repeated_keys: Vec::new(), sample: None }
+    }
+}
+
+/// The outcome of trying a scan's filters, without its run-time filters, on a few blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanSample {
+    /// The rows on this site from which those that were tried were drawn.
+    pub population: u64,
+    pub tried: u64,
+    pub passed: u64,
+}

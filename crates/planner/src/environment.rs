@@ -8,6 +8,8 @@ use model::statistics::TableStatistics;
 use model::{ObjectId, Rules, SegmentId};
 use plan::Grid;
 
+use crate::Feedback;
+
 #[derive(Clone, Copy)]
 pub struct Environment<'a> {
     pub segments: u16,
@@ -16,6 +18,8 @@ pub struct Environment<'a> {
     pub any_segment: SegmentId,
     /// A table that is missing here is taken to be small.
     pub statistics: &'a HashMap<ObjectId, Arc<TableStatistics>>,
+    /// What earlier attempts at the statement have shown.
+    pub feedback: &'a Feedback,
     pub context: &'a expr::Context,
     pub options: Options,
 }
@@ -49,4 +53,6 @@ pub struct Options {
     pub grid_width: Option<u16>,
     /// Looks for a statement's empty parts before it starts, and not only once it is slow: see [`crate::Prober`].
     pub force_probes: bool,
+    /// Runs a query once for its [`Feedback`] before it is run for its rows.
+    pub force_replanning: bool,
 }

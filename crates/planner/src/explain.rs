@@ -4,6 +4,7 @@
 //! that sends through it.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
@@ -19,7 +20,59 @@ pub fn explain(planned: &Planned, costs: bool, actuals: Option<&HashMap<NodeId, 
     if costs {
         writer.lines.push(format!("Estimated processor time: {}", milliseconds(planned.plan.cost)));
     }
+    if !planned.revisions.is_empty() {
+        writer.revisions();
+    }
     writer.lines
+}
+
+/// A plan that was given up while it ran, and why.
+#[derive(Clone, Debug)]
+pub struct Revision {
+    ran_for: Duration,
+    surprises: Vec<String>,
+    joins: Vec<String>,
+}
+
+impl Revision {
+    pub fn of(abandoned: &Planned, surprises: Vec<String>, ran_for: Duration) -> Self {
+        Self { ran_for, surprises, joins: joins(abandoned) }
+    }
+}
+
+/// Names a node on one line, with its keys if it has any.
+pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
+    let writer = Writer { planned, costs: false, actuals: None, lines: Vec::new() };
+    let heading = heading(&node.operator, gang, planned.plan.grid);
+    let name = heading.split("  (").next().unwrap_or_default();
+    let is_key = |(label, text): &(&str, String)| {
+        ["Hash Cond", "Hash Key", "Group Key", "Condition"].contains(label) && !text.is_empty()
+    };
+    match writer.details(&node.operator).into_iter().find(is_key) {
+        Some((_, keys)) => format!("{name} on {keys}"),
+        None => name.to_owned(),
+    }
+}
+
+/// Returns a line for each join, which says how its two sides come to meet.
+fn joins(planned: &Planned) -> Vec<String> {
+    let movement = |input: &Node| match &input.operator {
+        Operator::Motion(Motion { routing, .. }) => match routing {
+            Routing::Broadcast => "broadcast",
+            Routing::Gather { .. } => "gathered",
+            Routing::Redistribute { hot: HotKeys::Stay(_), .. } => "redistributed except for hot keys",
+            _ => "redistributed",
+        },
+        _ => "in place",
+    };
+    let mut lines = Vec::new();
+    planned.plan.root.visit(&mut |node| {
+        if let (Operator::Join(_), [probe, build]) = (&node.operator, &node.inputs[..]) {
+            let name = describe(planned, node, Gang::All);
+            lines.push(format!("{name}: probe side {}, build side {}", movement(probe), movement(build)));
+        }
+    });
+    lines
 }
 
 struct Writer<'a> {
@@ -33,6 +86,21 @@ struct Writer<'a> {
 type Details = Vec<(&'static str, String)>;
 
 impl Writer<'_> {
+    /// Says, for each plan that was given up, what it found and which of its joins the next plan makes differently.
+    fn revisions(&mut self) {
+        let revisions = &self.planned.revisions;
+        let last = joins(self.planned);
+        let successors = revisions.iter().skip(1).map(|revision| &revision.joins).chain([&last]);
+        for (revision, next) in revisions.iter().zip(successors) {
+            self.lines.push(format!("Planned again after {}", milliseconds(revision.ran_for.as_nanos() as f64)));
+            self.lines.extend(revision.surprises.iter().map(|surprise| format!("  Found: {surprise}")));
+            for (label, own, other) in [("Was", &revision.joins, next), ("Now", next, &revision.joins)] {
+                let changed = own.iter().filter(|join| !other.contains(join));
+                self.lines.extend(changed.map(|join| format!("  {label}: {join}")));
+            }
+        }
+    }
+
     fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
         let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
         let mut details = self.details(&node.operator);

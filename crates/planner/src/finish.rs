@@ -9,21 +9,22 @@ use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, dataflow, empty_build, runtime_filter};
+use crate::{Environment, Trace, dataflow, empty_build, runtime_filter};
 
-pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
+pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<(Plan, Trace)> {
     let mut finisher = Finisher {
         grid: environment.grid(),
         nodes: 0,
         motions: MotionIds::default(),
         cost: 0.0,
         fired: RuleSet::default(),
+        trace: Trace { cost: path.cost, ..Trace::default() },
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules(), environment.segments)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
-    Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
+    Ok((Plan { root, grid: finisher.grid, cost: finisher.cost }, finisher.trace))
 }
 
 #[derive(Default)]
@@ -43,10 +44,19 @@ struct Finisher {
     motions: MotionIds,
     cost: f64,
     fired: RuleSet,
+    trace: Trace,
 }
 
 impl Finisher {
     fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
+        let node = self.untraced_node(path, columns, gang)?;
+        self.trace.results.extend(path.result.map(|result| (node.id, (result, path.rows))));
+        self.trace.joins.extend(path.join_choice);
+        self.trace.guessed_scans.extend(path.guess.filter(|_| gang == Gang::All).map(|guess| (node.id, guess)));
+        Ok(node)
+    }
+
+    fn untraced_node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
         let sites = |gang: Gang| f64::from(self.grid.size(gang));
         let estimated_rows = if path.locus.sites.has_copies() { path.rows * sites(gang) } else { path.rows };
         self.fired = self.fired.union(path.rules);

@@ -13,7 +13,8 @@
 //! 5. [`validate`] checks the result.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
-//! queries that can show parts of step 2's result to be empty.
+//! queries that can show parts of step 2's result to be empty. For one whose estimates prove wrong, [`feedback`] corrects
+//! them for another pass through steps 3 to 5.
 //!
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
@@ -27,6 +28,7 @@ mod empty_build;
 mod environment;
 mod estimate;
 mod explain;
+mod feedback;
 mod finish;
 mod join;
 mod locus;
@@ -50,7 +52,8 @@ pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Environment, Options};
-pub use explain::explain;
+pub use explain::{Revision, explain};
+pub use feedback::{Feedback, Findings, Sensitivity, Trace, findings};
 pub use outline::{OutlineNode, outline};
 
 pub struct Planned {
@@ -58,6 +61,9 @@ pub struct Planned {
     pub columns: Columns,
     /// The rules that made this plan what it is.
     pub fired: RuleSet,
+    pub trace: Trace,
+    /// The earlier plans of the statement that were given up for this one, oldest first.
+    pub revisions: Vec<Revision>,
 }
 
 /// How many of the cluster's first segments have a copy of each replicated table that a plan reads.
@@ -100,7 +106,7 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
-    let plan = finish::finish(&path, outputs, environment)?;
+    let (plan, trace) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
-    Ok(Planned { plan, columns, fired: environment.rules().fired() })
+    Ok(Planned { plan, columns, fired: environment.rules().fired(), trace, revisions: Vec::new() })
 }

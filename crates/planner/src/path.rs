@@ -11,6 +11,7 @@ use plan::physical::Operator;
 
 use crate::dataflow;
 use crate::estimate::Profile;
+use crate::feedback::{Guess, JoinChoice, ResultId};
 use crate::locus::Locus;
 
 #[derive(Clone, Debug)]
@@ -32,6 +33,12 @@ pub struct Path {
     pub cost: f64,
     /// The rules that put this operator here. They count as fired only if the path wins.
     pub rules: RuleSet,
+    /// The result that it computes, if that has a name. This and the next two fields go into the plan's [`crate::Trace`].
+    pub result: Option<ResultId>,
+    /// Set on the last operator of a join.
+    pub join_choice: Option<JoinChoice>,
+    /// Set on a scan whose filters' selectivity was guessed.
+    pub guess: Option<Guess>,
 }
 
 impl Path {
@@ -64,6 +71,9 @@ impl Path {
             rows: rows.max(1.0),
             cost,
             rules: RuleSet::default(),
+            result: None,
+            join_choice: None,
+            guess: None,
         }
     }
 

@@ -34,7 +34,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use executor::{Executor, ListJobs, RunJob};
+use executor::{Executor, ListJobs, ObserveJob, RunJob};
 use futures::TryFutureExt;
 use interconnect::{Credentials, Network};
 use memory::Broker;
@@ -85,6 +85,11 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     network.handle(move |GetProcessHealth| std::future::ready(Ok(health::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
+    let watched = executor.clone();
+    network.handle(move |call: ObserveJob| {
+        let executor = watched.clone();
+        async move { Ok(executor.observe(call).await) }
+    });
     #[cfg(feature = "next-format")]
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));

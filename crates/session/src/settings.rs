@@ -110,6 +110,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_probes", "off", Kind::Bool),
+    setting("ledgerline.force_replanning", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
@@ -306,6 +307,7 @@ impl Settings {
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
+            force_replanning: self.is_on("ledgerline.force_replanning"),
         }
     }
 
@@ -315,6 +317,7 @@ impl Settings {
             force_spill: self.is_on("ledgerline.force_spill"),
             motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),
             reencode: self.text("ledgerline.reencode").parse().ok(),
+            reports_observations: false,
         }
     }
 }

@@ -212,6 +212,12 @@ SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON x.hot = y.k;
 SET ledgerline.broadcast = off;
 -- does not fire: skew_join
 SELECT max(x.id + y.id) FROM fact x FULL JOIN fact y ON x.hot = y.k;
+SET ledgerline.force_replanning = on;
+-- fires: replanning
+SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON least(x.hot, x.k) = y.k AND least(x.hot, x.id) = y.d;
+SET ledgerline.force_replanning = on;
+-- does not fire: replanning
+SELECT count(*) FROM fact x JOIN fact y ON x.id = y.id;
 SET ledgerline.broadcast = off;
 -- fires: null_key_filter
 SELECT max(x.id + y.k) FROM fact x JOIN fact y ON x.sparse = y.id;

@@ -10,6 +10,7 @@ mod output;
 mod prune;
 mod ranges;
 mod reader;
+mod sample;
 mod selection;
 
 use std::collections::VecDeque;

@@ -8,9 +8,11 @@ use interconnect::Network;
 use memory::Broker;
 use model::{Result, Site};
 use parking_lot::Mutex;
+use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
 use crate::runtime::memory_need::PLAN_COPIES;
+use crate::runtime::observation::ObserveJob;
 use crate::runtime::phases;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
@@ -32,6 +34,29 @@ impl Executor {
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
         self.jobs.list(question)
+    }
+
+    pub async fn observe(&self, ObserveJob { query, scans }: ObserveJob) -> Option<Vec<NodeObservation>> {
+        let (run, plan) = self.jobs.get(query)?;
+        self.observe_run(run, plan, scans).await.ok()
+    }
+
+    async fn observe_run(&self, run: Arc<Run>, plan: Arc<Plan>, scans: Vec<NodeId>) -> Result<Vec<NodeObservation>> {
+        let mut observations = run.observe(&plan);
+        if scans.is_empty() || run.local.here == Site::Coordinator {
+            return Ok(observations);
+        }
+        let memory = self.broker.account(0, false);
+        let open_samples = run.sampler(plan, scans, memory.clone())?;
+        // The job's memory must be freed when the job ends, even if the samples take longer.
+        drop(run);
+        let sampling = self.scheduler.admit(memory).spawn(async move {
+            for sample in open_samples() {
+                sample.add_to(&mut observations).await;
+            }
+            Ok(observations)
+        });
+        sampling.await
     }
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
@@ -88,6 +113,12 @@ impl Executor {
         outcome?;
         let metrics = run.local.metrics();
         let fired = run.local.context.rules.fired();
-        Ok(JobReport { load: run.load_counters(&plan, &metrics), metrics, wrote: run.local.wrote.load(Relaxed), fired })
+        let mut observations = Vec::new();
+        if tuning.reports_observations {
+            let nodes = metrics.iter().map(|metrics| metrics.node).collect();
+            observations = self.observe_run(run.clone(), plan.clone(), nodes).await?;
+        }
+        let load = run.load_counters(&plan, &metrics);
+        Ok(JobReport { load, metrics, wrote: run.local.wrote.load(Relaxed), fired, observations })
     }
 }

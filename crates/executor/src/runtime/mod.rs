@@ -9,6 +9,7 @@ mod clustered;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;
+pub mod observation;
 mod phases;
 mod pipeline;
 pub mod progress;

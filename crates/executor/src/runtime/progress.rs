@@ -70,6 +70,10 @@ impl Jobs {
         Listed { jobs: self, query, began: Instant::now(), outcome: None }
     }
 
+    pub fn get(&self, query: QueryId) -> Option<Running> {
+        self.0.lock().get(&query).cloned()
+    }
+
     pub fn list(&self, ListJobs { with_nodes }: ListJobs) -> Vec<JobProgress> {
         let jobs = self.0.lock().clone();
         let progress = |(query, (run, plan)): (QueryId, Running)| {
@@ -146,7 +150,7 @@ impl Run {
         Some(done / total).filter(|done| done.is_finite()).unwrap_or(0.0)
     }
 
-    fn share_scanned(&self, node: NodeId) -> Option<f64> {
+    pub fn share_scanned(&self, node: NodeId) -> Option<f64> {
         let (scan, rows) = self.scans.lock().get(&node)?.clone();
         Some(1.0 - scan.upgrade().map_or(0, |scan| scan.rows_unread()) as f64 / rows.max(1) as f64)
     }

@@ -16,6 +16,7 @@ use plan::physical::{NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
 use crate::stream::Rows;
+use crate::worker::key_sample::KeySample;
 use crate::worker::scheduler::slice_is_over;
 
 /// How long a worker leaves its thread to others before each batch, while the process is close to its cap.
@@ -29,14 +30,26 @@ thread_local! {
 /// One node's counters on one site.
 pub struct Meter {
     pub memory: Account,
+    /// The keys by which a redistribution has sent rows.
+    pub keys: Arc<KeySample>,
     sleep: Arc<Sleep>,
+    streams_opened: AtomicU64,
+    streams_ended: AtomicU64,
     rows: AtomicU64,
     busy_nanos: AtomicU64,
 }
 
 impl Meter {
     pub fn new(query: &Account, sleep: Arc<Sleep>) -> Self {
-        Self { memory: query.metered(), sleep, rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
+        Self {
+            memory: query.metered(),
+            keys: Arc::default(),
+            sleep,
+            streams_opened: AtomicU64::new(0),
+            streams_ended: AtomicU64::new(0),
+            rows: AtomicU64::new(0),
+            busy_nanos: AtomicU64::new(0),
+        }
     }
 
     /// Runs `work` and adds its duration to this node's busy time. The memory guard may unwind `work` at any
@@ -57,6 +70,7 @@ impl Meter {
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
+        self.streams_opened.fetch_add(1, Relaxed);
         let meter = self.clone();
         let mut rows = Some(rows);
         let mut pieces = Vec::new();
@@ -94,12 +108,21 @@ impl Meter {
                         }
                         pieces.push(batch);
                     }
-                    None => rows = None,
+                    None => {
+                        rows = None;
+                        meter.streams_ended.fetch_add(1, Relaxed);
+                    }
                 }
             }
             Poll::Ready(None)
         };
         futures::stream::poll_fn(next).boxed()
+    }
+
+    /// Whether every worker has read this node's rows to their end. It stays false for a node that is cut short.
+    pub fn has_ended(&self) -> bool {
+        let ended = self.streams_ended.load(Relaxed);
+        ended > 0 && ended == self.streams_opened.load(Relaxed)
     }
 
     pub fn report(&self, node: NodeId) -> NodeMetrics {

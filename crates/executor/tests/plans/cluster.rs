@@ -17,8 +17,13 @@ use roaring::RoaringBitmap;
 use crate::build::{Row, fresh_id};
 
 pub const SEGMENTS: u16 = 3;
-pub const ROOMY: Tuning =
-    Tuning { force_spill: false, motion_buffer_bytes: 1 << 20, file_rows: u32::MAX, reencode: None };
+pub const ROOMY: Tuning = Tuning {
+    force_spill: false,
+    motion_buffer_bytes: 1 << 20,
+    file_rows: u32::MAX,
+    reencode: None,
+    reports_observations: false,
+};
 pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1, ..ROOMY };
 
 pub struct Cluster {

@@ -262,6 +262,16 @@ impl Profile {
         self.rows = rows;
     }
 
+    /// Replaces the estimate of the number of rows. If it was too low, so were the numbers of values that it limited.
+    pub fn correct(&mut self, rows: f64) {
+        let growth = (rows / self.rows).max(1.0);
+        for column in self.columns.values_mut() {
+            column.distinct = (column.distinct * growth).min(column.domain).max(column.distinct);
+            column.origin.rows = (column.origin.rows * growth).min(column.origin.stored_rows).max(column.origin.rows);
+        }
+        self.resize(rows);
+    }
+
     /// The result of grouping by these keys, without the aggregates.
     pub fn group(&self, keys: &[Column]) -> Profile {
         let mut columns: BTreeMap<_, _> = keys.iter().map(|key| (key.id, self.of(&(*key).into()))).collect();

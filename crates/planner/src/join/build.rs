@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use expr::Expr;
-use itertools::Itertools;
 use model::distribution::hash_values;
 use model::{MotionId, Result, Rule};
 use plan::logical::JoinKind;
@@ -15,6 +14,7 @@ use super::placement::{Placement, build_sides};
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
 use crate::estimate::Profile;
+use crate::feedback::JoinChoice;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::place::{Joined, LocalGroups, Move, Planner};
@@ -80,6 +80,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
             let swaps = should_build_on_probe_side(planner, search, &split, inputs, build);
+            let searched_build = build;
             let build = if swaps { 1 - build } else { build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
@@ -98,6 +99,14 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
             let keys = search.placer.runtime_filters(&split, build, input_rows[build]);
+            let join_choice = Some(JoinChoice {
+                tree: search.graph.id_of(search.graph.all()),
+                sets: split.sets,
+                moves: placement.moves,
+                hot: placement.hot,
+                build: searched_build,
+                has_key_filters: !keys.is_empty(),
+            });
             let bounds = search.placer.bounds(search.graph, &split, build, input_rows[build]);
             let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
                 RuntimeFilter { id: RuntimeFilterId(0), basis, exchange: is_shared_out.then(MotionId::default) }
@@ -111,8 +120,9 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
                 Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),
                 None => joined,
             };
+            let result = (!candidate.is_aggregated).then(|| search.graph.id_of(candidate.set));
             // The search's figure also knows of skew, and of what run-time filters save.
-            Path { cost: candidate.cost, ..path }
+            Path { cost: candidate.cost, result, join_choice, ..path }
         }
     })
 }
@@ -206,22 +216,25 @@ fn moved(
         Move::RoundRobin => planner.round_robin(path, width),
         Move::Broadcast => planner.broadcast(path, width),
         Move::Redistribute => {
-            debug_assert!(
-                placement.hot.is_none() || placement.keys.len() == 1,
-                "hot keys are hashes of a single join key"
-            );
-            let hot = match placement.hot.and_then(|hot| Some((hot, operands(hot).next()?))) {
+            let hot = match placement.hot {
                 None => HotKeys::None,
-                Some((hot, operand)) => {
-                    let values = operand.profile.values_above(planner.cluster.hot_fraction());
-                    let hashes =
-                        values.map(|(value, _)| hash_values(&[(value.clone(), operand.expr.ty())])).try_collect()?;
-                    if hot == side { HotKeys::Stay(hashes) } else { HotKeys::Broadcast(hashes) }
-                }
+                Some(hot) if hot == side => HotKeys::Stay(hot_hashes(planner, split, &placement.keys, hot)?),
+                Some(hot) => HotKeys::Broadcast(hot_hashes(planner, split, &placement.keys, hot)?),
             };
             planner.redistribute(path, operands(side).map(|operand| operand.expr.clone()).collect(), hot, width)
         }
     })
+}
+
+/// Returns the hashes of the values that are hot on one side, in the keys at these positions.
+fn hot_hashes(planner: &Planner, split: &Split, keys: &[usize], side: usize) -> Result<Vec<u64>> {
+    if let Some(observed) = split.observed_hot_values(keys, side) {
+        return Ok(observed.iter().map(|(hash, _)| *hash).collect());
+    }
+    debug_assert!(keys.len() == 1, "statistics know the hot values of single keys only");
+    let operand = split.keys()[keys[0]].operands[side];
+    let values = operand.profile.values_above(planner.cluster.hot_fraction());
+    values.map(|(value, _)| hash_values(&[(value.clone(), operand.expr.ty())])).collect()
 }
 
 /// Follows one candidate from its leaves up, since what a join does to a column depends on the joins before it.

@@ -15,6 +15,7 @@ use plan::logical::JoinKind;
 use super::flatten::{Flat, Leaf, Projections};
 use super::{Set, is_within, members};
 use crate::estimate::{ColumnProfile, Profile};
+use crate::feedback::{HotValues, ResultId};
 use crate::locus::{Sites, Term};
 use crate::path::{Choices, Path};
 use crate::place::Planner;
@@ -35,6 +36,7 @@ pub struct Graph {
 }
 
 pub struct Relation {
+    id: ResultId,
     pub rows: f64,
     /// The rows of the largest table beneath it, before any filter.
     pub stored_rows: f64,
@@ -77,6 +79,8 @@ pub struct Operand {
     /// How many of its values are hot, and the fraction of the rows that they hold.
     pub hot: (f64, f64),
     pub largest_share: f64,
+    /// What an earlier attempt found hot among the keys of redistributions whose first key this was.
+    pub hot_values: Vec<HotValues>,
 }
 
 pub struct GraphColumn {
@@ -124,6 +128,10 @@ impl Graph {
         Set::MAX >> (Set::BITS as usize - self.relations.len())
     }
 
+    pub fn id_of(&self, set: Set) -> ResultId {
+        ResultId::of_join(members(set).map(|member| self.relations[member].id))
+    }
+
     pub fn relations_of(&self, expr: &Expr) -> Set {
         expr.columns().iter().filter_map(|id| self.homes.get(id)).fold(0, |all, home| all | home)
     }
@@ -166,6 +174,7 @@ impl Graph {
     fn add_relation(&mut self, planner: &mut Planner, leaf: Leaf, conditions: &[(Expr, Option<usize>)]) -> Result<()> {
         let index = self.relations.len();
         let outputs = leaf.node.outputs();
+        let id = ResultId::of(&leaf.node);
         let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
         let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
         let attachment = leaf.attachment.map(|(kind, left)| self.attach(index, kind, left, conditions));
@@ -181,7 +190,7 @@ impl Graph {
         let stored_rows = profile.columns.values().map(|column| column.origin.stored_rows).fold(1.0, f64::max);
         self.profile.rows = self.profile.rows.max(profile.rows);
         self.profile.columns.append(&mut profile.columns);
-        self.relations.push(Relation { rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
+        self.relations.push(Relation { id, rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
         Ok(())
     }
 
@@ -286,6 +295,7 @@ impl Graph {
             profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);
         }
         let hot = profile.values_above(planner.cluster.hot_fraction());
+        let hot_values = planner.environment.feedback.hot_values.iter();
         Operand {
             expr: expr.clone(),
             term: planner.terms.of(expr),
@@ -293,6 +303,7 @@ impl Graph {
             rows: members(relations).map(|member| self.relations[member].rows).fold(1.0, f64::max),
             hot: hot.fold((0.0, 0.0), |(count, total), (_, share)| (count + 1.0, total + share)),
             largest_share: profile.largest_share(),
+            hot_values: hot_values.filter(|hot| hot.keys.first() == Some(expr)).cloned().collect(),
             profile,
         }
     }

@@ -53,7 +53,8 @@ pub fn plan(
     let early_aggregation =
         early_aggregation.map(|early_aggregation| early_aggregation::EarlyAggregation::new(&graph, early_aggregation));
     let placer = placement::Placer::new(planner, &graph);
-    let mut search = search::Search::new(&graph, placer, early_aggregation.as_ref());
+    let mut search = search::Search::new(&graph, placer, early_aggregation.as_ref(), planner.environment.feedback);
+    search.repeat_fixed_joins();
     enumerate::explore(&graph, &mut search, rules);
     search.seal(graph.all());
     build::winners(planner, &search, wanted)

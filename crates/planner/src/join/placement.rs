@@ -92,6 +92,10 @@ pub struct Filtering {
     saved: f64,
 }
 
+impl Filtering {
+    pub const NONE: Filtering = Filtering { kept: 1.0, saved: 0.0 };
+}
+
 /// Lists and costs the placements of one graph's joins.
 #[derive(Clone, Copy)]
 pub struct Placer {
@@ -182,10 +186,9 @@ impl Placer {
         let both = Placement::new([Move::Redistribute; 2], Sites::Spread);
         let mut offer = |placement: Placement| {
             found.push(placement);
-            let [key] = placement.keys[..] else { return };
             for side in [LEFT, RIGHT] {
                 let is_hot =
-                    placement.moves[side] == Move::Redistribute && split.keys()[key].operands[side].hot.0 > 0.0;
+                    placement.moves[side] == Move::Redistribute && split.skew(&placement.keys, side).hot_values > 0.0;
                 if is_hot
                     && self.is_enabled(Rule::SkewJoin)
                     && inputs[side].sites == Sites::Spread
@@ -278,7 +281,7 @@ impl Placer {
     }
 
     pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {
-        let mut filtering = Filtering { kept: 1.0, saved: 0.0 };
+        let mut filtering = Filtering::NONE;
         for (keys, kept) in self.runtime_filters(split, build, rows) {
             let mut parts = keys.iter().map(|key| &split.keys()[*key].operands[1 - build].profile);
             let Some(probe) = parts.next() else { continue };
@@ -313,8 +316,7 @@ impl Placer {
         let local = [LEFT, RIGHT].map(|side| {
             let Input { locus, volume, .. } = inputs[side];
             let share = self.share_after(split, placement, side, locus.sites);
-            let staying = placement.keys.first().filter(|_| placement.hot == Some(side));
-            let staying = staying.map_or(0.0, |key| split.keys()[*key].operands[side].hot.1);
+            let staying = if placement.hot == Some(side) { split.skew(&placement.keys, side).hot_share } else { 0.0 };
             total += self.cluster.motion_cost(locus.sites, placement.moves[side], volume, share, staying);
             volume.times(share)
         });
@@ -345,14 +347,14 @@ impl Placer {
             Move::Gather | Move::Broadcast => 1.0,
             Move::RoundRobin => even,
             Move::Redistribute => {
-                let operands = |side: usize| placement.keys.iter().map(move |key| split.keys()[*key].operands[side]);
-                let extra: f64 = match placement.hot {
-                    None => operands(side).map(|operand| operand.largest_share).product(),
+                let own = split.skew(&placement.keys, side);
+                let extra = match placement.hot {
+                    None => own.largest_share,
                     Some(hot) if hot == side => 0.0,
-                    Some(hot) => operands(side)
-                        .zip(operands(hot))
-                        .map(|(own, other)| (other.hot.0 / own.profile.domain).max(own.hot.1))
-                        .sum(),
+                    Some(hot) => {
+                        let domains = placement.keys.iter().map(|key| split.keys()[*key].operands[side].profile.domain);
+                        (split.skew(&placement.keys, hot).hot_values / domains.product::<f64>()).max(own.hot_share)
+                    }
                 };
                 even + extra.min(1.0) * (1.0 - even)
             }

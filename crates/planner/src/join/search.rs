@@ -9,10 +9,11 @@ use plan::logical::JoinKind;
 
 use super::early_aggregation::{EarlyAggregation, Point, local_reduction};
 use super::graph::Graph;
-use super::placement::{Input, Placement, Placer, Work, build_sides};
+use super::placement::{Filtering, Input, Placement, Placer, Work, build_sides};
 use super::split::{LEFT, RIGHT, Split};
 use super::{Set, is_within};
 use crate::cost::{self, Volume};
+use crate::feedback::{Feedback, JoinChoice};
 use crate::locus::{Locus, Sites, Term};
 use crate::place::Move;
 
@@ -82,17 +83,27 @@ pub struct Search<'a> {
     pub graph: &'a Graph,
     pub placer: Placer,
     pub early_aggregation: Option<&'a EarlyAggregation>,
+    feedback: &'a Feedback,
+    /// The sets whose estimates the feedback has changed, and by what factor.
+    corrections: Vec<(Set, f64)>,
     entries: HashMap<Set, Entry>,
     candidates: Vec<Candidate>,
     placements: Vec<Placement>,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(graph: &'a Graph, placer: Placer, early_aggregation: Option<&'a EarlyAggregation>) -> Self {
+    pub fn new(
+        graph: &'a Graph,
+        placer: Placer,
+        early_aggregation: Option<&'a EarlyAggregation>,
+        feedback: &'a Feedback,
+    ) -> Self {
         let mut search = Self {
             graph,
             placer,
             early_aggregation,
+            feedback,
+            corrections: Vec::new(),
             entries: HashMap::default(),
             candidates: Vec::new(),
             placements: Vec::new(),
@@ -138,12 +149,42 @@ impl<'a> Search<'a> {
             return entry.rows;
         }
         let rows = split.size(split.sets.map(|set| self.entry(set).rows)).rows;
+        let rows = if self.feedback.knows_sizes() { self.corrected(split.sets, rows) } else { rows };
         self.entries.insert(set, Entry::new(self.graph, set, rows));
         rows
     }
 
+    /// Corrects the estimate for the join of two sets. A smaller join that straddles the two passes its own error on.
+    fn corrected(&mut self, sides: [Set; 2], mut rows: f64) -> f64 {
+        let set = sides[LEFT] | sides[RIGHT];
+        let straddles = |part: Set| is_within(part, set) && sides.iter().all(|side| !is_within(part, *side));
+        for (_, factor) in self.corrections.iter().filter(|(part, _)| straddles(*part)) {
+            rows = (rows * factor).clamp(1.0, 1e30);
+        }
+        let Some(bounds) = self.feedback.rows_of(self.graph.id_of(set)) else { return rows };
+        self.corrections.push((set, bounds.correct(rows) / rows));
+        bounds.correct(rows)
+    }
+
+    /// Makes the joins of this graph that the feedback fixes. One whose inputs no longer lie as they did is made freely.
+    pub fn repeat_fixed_joins(&mut self) {
+        let all = self.graph.all();
+        let tree = self.graph.id_of(all);
+        for choice in self.feedback.fixed_joins.iter().filter(|choice| choice.tree == tree) {
+            let [a, b] = choice.sets;
+            self.join_as(a, b, Some(choice));
+            if !self.is_planned(a | b) {
+                self.join(a, b);
+            }
+        }
+    }
+
     /// Tries every method of joining two sets, if both have been planned and they may be joined.
     pub fn join(&mut self, a: Set, b: Set) {
+        self.join_as(a, b, None);
+    }
+
+    fn join_as(&mut self, a: Set, b: Set, fixed: Option<&JoinChoice>) {
         debug_assert!(a & b == 0, "the two sides of a join share no relation");
         if !self.is_planned(a) || !self.is_planned(b) {
             return;
@@ -156,13 +197,16 @@ impl<'a> Search<'a> {
             JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
             _ => split.size(input_rows).pairs,
         };
-        let filtering = [LEFT, RIGHT].map(|build| self.placer.filtering(&split, build, input_rows[build]));
+        let filtering = [LEFT, RIGHT].map(|build| match fixed {
+            Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
+            _ => self.placer.filtering(&split, build, input_rows[build]),
+        });
         let work = Work { pairs, rows, filtering };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
         let inputs = split.sets.map(|set| &self.entries[&set]);
-        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry: &mut entry };
+        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry: &mut entry, fixed };
         for left in &inputs[LEFT].candidates {
             for right in &inputs[RIGHT].candidates {
                 memo.join(self.graph, &split, inputs, [*left, *right], work, &mut placements);
@@ -184,7 +228,7 @@ impl<'a> Search<'a> {
         let rows = entry.rows;
         let width = entry.width;
         let mut inputs = entry.candidates.clone();
-        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry };
+        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry, fixed: None };
         inputs.retain(|id| memo.candidate(*id).locus.sites == Sites::Spread && !memo.candidate(*id).is_aggregated);
         for point in early_aggregation.points(self.graph, set) {
             let Some(all_groups) = early_aggregation.groups(self.graph, point, rows) else { continue };
@@ -222,6 +266,8 @@ struct Memo<'a> {
     placer: &'a Placer,
     candidates: &'a mut Vec<Candidate>,
     entry: &'a mut Entry,
+    /// If this is set, only joins that agree with it are tried.
+    fixed: Option<&'a JoinChoice>,
 }
 
 impl Memo<'_> {
@@ -256,8 +302,12 @@ impl Memo<'_> {
         });
         self.placer.placements(split, loci, placements);
         for placement in placements.iter() {
+            let is_allowed = |build: &&usize| {
+                self.fixed.is_none_or(|it| (it.moves, it.hot, it.build) == (placement.moves, placement.hot, **build))
+            };
             let costs = build_sides(split)
                 .iter()
+                .filter(is_allowed)
                 .map(|build| (*build, self.placer.cost(split, placement, inputs, *build, &work)));
             let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
             let step = Step::Join { inputs: ids, placement: *placement, build };

@@ -6,6 +6,7 @@ use plan::logical::JoinKind;
 use super::graph::{Condition, Graph, Operand};
 use super::{Set, is_within};
 use crate::estimate::{combinations, surviving};
+use crate::feedback::HotValues;
 
 /// Distinct counts are too rough to show that an anti join keeps less than this.
 const LEAST_UNMATCHED: f64 = 0.05;
@@ -56,6 +57,15 @@ pub struct Size {
     pub matched: f64,
 }
 
+/// How unevenly the values of some keys are spread over one side's rows.
+#[derive(Clone, Copy)]
+pub struct Skew {
+    /// The number of hot values, and the fraction of the rows that they hold together.
+    pub hot_values: f64,
+    pub hot_share: f64,
+    pub largest_share: f64,
+}
+
 impl<'a> Split<'a> {
     /// `None` if these two sets may not be joined.
     pub fn new(graph: &'a Graph, a: Set, b: Set) -> Option<Self> {
@@ -97,6 +107,25 @@ impl<'a> Split<'a> {
 
     pub fn keys(&self) -> &[Key<'a>] {
         &self.equalities[..self.key_count]
+    }
+
+    /// Returns the hot values that an earlier attempt found when it redistributed `side` by the keys at these positions.
+    pub fn observed_hot_values(&self, keys: &[usize], side: usize) -> Option<&'a [(u64, f64)]> {
+        let operands = || keys.iter().map(|key| self.keys()[*key].operands[side]);
+        let is_match = |hot: &&HotValues| hot.keys.iter().eq(operands().map(|operand| &operand.expr));
+        Some(&operands().next()?.hot_values.iter().find(is_match)?.shares)
+    }
+
+    /// Statistics know the hot values of single columns only.
+    pub fn skew(&self, keys: &[usize], side: usize) -> Skew {
+        if let Some(observed) = self.observed_hot_values(keys, side) {
+            let shares = observed.iter().map(|(_, share)| *share);
+            let largest_share = shares.clone().fold(0.0, f64::max);
+            return Skew { hot_values: observed.len() as f64, hot_share: shares.sum(), largest_share };
+        }
+        let operand = |key: &usize| self.keys()[*key].operands[side];
+        let (hot_values, hot_share) = if let [key] = keys { operand(key).hot } else { (0.0, 0.0) };
+        Skew { hot_values, hot_share, largest_share: keys.iter().map(|key| operand(key).largest_share).product() }
     }
 
     pub fn residual_selectivity(&self) -> f64 {

@@ -16,6 +16,7 @@ use plan::physical::{self, Operator, TableRef};
 use super::Planner;
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
+use crate::feedback::Guess;
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
 use crate::scalar::{as_bound, as_literal, columns_of, size, uncast, widened_column};
@@ -41,6 +42,24 @@ pub fn table_ref(table: &Table) -> TableRef {
 /// Decoding a row by itself costs about as much as decoding this many that lie together.
 const SPARSE_ROW_COST: f64 = 64.0;
 
+/// A column is clustered if its values follow the stored order at least this closely.
+const CLUSTERED: f64 = 0.5;
+
+/// Statistics describe one column at a time, and only its comparisons with constants. Any other selectivity is a guess.
+fn guess(filters: &[Expr], profile: &Profile) -> Option<Guess> {
+    let is_described = |filter: &Expr| match filter {
+        Expr::InList(sought, _) | Expr::IsNull(sought) => widened_column(sought).is_some(),
+        Expr::Not(negated) => matches!(&**negated, Expr::IsNull(tested) if tested.as_column().is_some()),
+        _ => as_bound(filter).is_some_and(|(subject, ..)| widened_column(subject).is_some()),
+    };
+    let tested = columns_of(filters);
+    if tested.len() <= 1 && filters.iter().all(is_described) {
+        return None;
+    }
+    let is_clustered = |id| profile.columns.get(id).is_some_and(|column| column.clustering >= CLUSTERED);
+    Some(if tested.iter().any(is_clustered) { Guess::Clustered } else { Guess::Scattered })
+}
+
 impl Planner<'_> {
     pub(super) fn scan(&mut self, scan: Scan, predicate: Expr) -> Result<Choices> {
         let mut profile = self.stored_profile(&scan);
@@ -55,6 +74,7 @@ impl Planner<'_> {
         if filters.len() > 1 && !filters.is_sorted_by_key(rank) && self.rules().try_fire(Rule::FilterReordering) {
             filters.sort_by_cached_key(rank);
         }
+        let guess = guess(&filters, &profile);
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
         let mut read = Volume { rows: profile.rows * stored_share, width: profile.width() };
         for filter in &filters {
@@ -73,7 +93,7 @@ impl Planner<'_> {
         let Scan { table, alias, columns } = scan;
         let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
-        Ok(Choices::only(profile, Path { resident_row_ids, ..path }))
+        Ok(Choices::only(profile, Path { resident_row_ids, guess, ..path }))
     }
 
     fn stored_profile(&self, scan: &Scan) -> Profile {

@@ -30,9 +30,10 @@ use plan::physical::Operator;
 
 pub use aggregate::LocalGroups;
 pub use join_tree::{JoinSearch, Joined, PendingAggregate, is_join_tree, is_movable};
-pub use motion::{Cluster, Move};
+pub use motion::{Cluster, Move, hot_fraction};
 
 use crate::estimate::Profile;
+use crate::feedback::ResultId;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
 use crate::scalar::ids;
@@ -106,6 +107,20 @@ impl<'a> Planner<'a> {
             let wanted = ids(&node.outputs());
             return Ok((self.search_joins)(self, node, &wanted, None)?.plain);
         }
+        // The sizes of other nodes follow from those of their inputs.
+        let has_own_estimate = matches!(
+            node,
+            Logical::Scan(_) | Logical::Filter { .. } | Logical::Aggregate { .. } | Logical::Series { .. }
+        );
+        let result = has_own_estimate.then(|| ResultId::of(&node));
+        let mut choices = self.plan_operator(node, home)?;
+        if let Some(result) = result {
+            self.environment.feedback.apply(result, &mut choices);
+        }
+        Ok(choices)
+    }
+
+    fn plan_operator(&mut self, node: Logical, home: Sites) -> Result<Choices> {
         Ok(match node {
             Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,
             Logical::SystemScan(scan) => self.system_scan(scan, &Expr::TRUE),

@@ -31,15 +31,19 @@ pub struct Cluster {
     pub worker: Sites,
 }
 
+/// A key with more than this fraction of the rows would add over a quarter to its segment's work.
+pub fn hot_fraction(segments: f64) -> f64 {
+    0.25 / segments
+}
+
 impl Cluster {
     /// The fraction of a result's rows that one site has.
     pub fn share(self, sites: Sites) -> f64 {
         if sites == Sites::Spread { 1.0 / self.segments } else { 1.0 }
     }
 
-    /// A key with more than this fraction of the rows would add over a quarter to its segment's work.
     pub fn hot_fraction(self) -> f64 {
-        0.25 / self.segments
+        hot_fraction(self.segments)
     }
 
     pub fn spreads_evenly(self, key: &ColumnProfile) -> bool {

@@ -46,6 +46,7 @@ impl Freight {
             segments: self.segments,
             any_segment: SegmentId(2),
             statistics: &self.statistics,
+            feedback: &Default::default(),
             context: &self.catalog.context,
             options: self.options,
         };

@@ -15,6 +15,7 @@ use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
 use crate::rowset::oversize::{self, BatchSizeCheck};
+use crate::worker::key_sample::KeySample;
 
 pub enum Router {
     /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
@@ -30,6 +31,7 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
+    sample: Arc<KeySample>,
 }
 
 enum Rule {
@@ -94,6 +96,7 @@ impl Destination {
         context: &Context,
         home: u16,
         segments: u16,
+        sample: Arc<KeySample>,
     ) -> Result<Option<Self>> {
         let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
         let rule = match routing {
@@ -118,7 +121,7 @@ impl Destination {
             Routing::Narrow { .. } => return Err(SqlError::internal("a motion is to segments that do not exist")),
             _ => segments,
         };
-        Ok(Some(Destination { rule, segments }))
+        Ok(Some(Destination { rule, segments, sample }))
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
@@ -136,6 +139,7 @@ impl Destination {
                 let mut size_check = BatchSizeCheck::default();
                 let evaluate = |(key, ty): &(Evaluator, Type)| Ok((size_check.add(key.evaluate(batch)?)?, *ty));
                 let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
+                self.sample.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
                 for hot in hot_hashes {
                     for (target, hash) in targets.iter_mut().zip(&hashes) {

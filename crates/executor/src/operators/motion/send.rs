@@ -78,8 +78,10 @@ pub async fn send(
     let grid = local.grid;
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
+    let keys = local.meter(node).keys.clone();
     let payload =
-        match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments())? {
+        match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments(), keys)?
+        {
             Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
             Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
             None => Payload::Batches(Some(sent)),

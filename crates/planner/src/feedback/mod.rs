@@ -1,0 +1,148 @@
+//! Corrects the planner's estimates with what a running plan has really found.
+//!
+//! A result is known by a [`ResultId`], which is the same in every plan of one query, whatever the order of its joins. Each
+//! plan has a [`Trace`] that says which of its nodes compute which results. [`observed`] turns the segments' observations of
+//! those nodes into [`Feedback`], with which the query can be planned again.
+//!
+//! To learn whether starting again would pay, the running plan must be costed with the same feedback. So the trace also
+//! records each [`JoinChoice`], and the search can be made to repeat those choices.
+//!
+//! Invariant: no answer depends on anything here. Two results that share an id only share an estimate.
+
+mod observed;
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use expr::Expr;
+use plan::logical::Logical;
+use plan::physical::NodeId;
+
+pub use observed::{Findings, Sensitivity, findings};
+
+use crate::path::Choices;
+use crate::place::Move;
+
+/// Names a set of rows that a query may compute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ResultId(u64);
+
+impl ResultId {
+    /// A node is known by its kind and its columns, whose ids are unique within a query.
+    pub fn of(node: &Logical) -> Self {
+        let name = (std::mem::discriminant(node), node.outputs());
+        Self(BuildHasherDefault::<DefaultHasher>::default().hash_one(name))
+    }
+
+    /// Returns the id of the join of these results, in whatever order.
+    pub fn of_join(relations: impl Iterator<Item = ResultId>) -> Self {
+        Self(relations.fold(0, |sum, relation| sum.wrapping_add(relation.0)))
+    }
+}
+
+/// What is known of the number of rows in a result. `most` may be infinite.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowBounds {
+    least: f64,
+    most: f64,
+}
+
+impl RowBounds {
+    fn between(least: f64, most: f64) -> Self {
+        Self { least: least.max(1.0), most: most.max(least).max(1.0) }
+    }
+
+    /// Returns the nearest number to `estimate` that agrees with what is known.
+    pub fn correct(self, estimate: f64) -> f64 {
+        estimate.clamp(self.least, self.most)
+    }
+}
+
+/// The values of a redistribution's keys that turned out to be hot.
+#[derive(Clone, Debug)]
+pub struct HotValues {
+    pub keys: Vec<Expr>,
+    /// The distribution hash of each value, and the fraction of the rows that have it.
+    pub shares: Vec<(u64, f64)>,
+}
+
+/// What earlier attempts at a query have shown.
+#[derive(Clone, Debug, Default)]
+pub struct Feedback {
+    rows: HashMap<ResultId, RowBounds>,
+    pub(crate) hot_values: Vec<HotValues>,
+    /// The choices that the search must repeat. It is empty unless a running plan is being costed.
+    pub(crate) fixed_joins: Vec<JoinChoice>,
+}
+
+impl Feedback {
+    /// Returns the same feedback, but with the joins fixed as they are in `trace`.
+    #[must_use]
+    pub fn repeating(&self, trace: &Trace) -> Self {
+        Self { fixed_joins: trace.joins.clone(), ..self.clone() }
+    }
+
+    pub(crate) fn knows_sizes(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    pub(crate) fn rows_of(&self, result: ResultId) -> Option<RowBounds> {
+        self.rows.get(&result).copied()
+    }
+
+    /// Marks the paths as computing `result`, and corrects their size if it is known.
+    pub(crate) fn apply(&self, result: ResultId, choices: &mut Choices) {
+        choices.paths.iter_mut().for_each(|path| path.result = Some(result));
+        if let Some(bounds) = self.rows_of(result) {
+            choices.profile.correct(bounds.correct(choices.profile.rows));
+            choices.paths.iter_mut().for_each(|path| path.rows = bounds.correct(path.rows));
+        }
+    }
+}
+
+/// How the search decided to make one join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JoinChoice {
+    /// The whole tree of joins, and the two sets of its relations that this join unites.
+    pub tree: ResultId,
+    pub sets: [u64; 2],
+    pub moves: [Move; 2],
+    pub hot: Option<usize>,
+    pub build: usize,
+    pub has_key_filters: bool,
+}
+
+/// What the planner assumed and chose in making a plan.
+#[derive(Clone, Debug, Default)]
+pub struct Trace {
+    /// Nanoseconds on the busiest site: see [`crate::cost`].
+    pub cost: f64,
+    /// The scans whose filters' selectivity is little more than a guess.
+    pub(crate) guessed_scans: Vec<(NodeId, Guess)>,
+    /// Each node that computes a named result, with the estimated rows of one copy of it.
+    pub(crate) results: HashMap<NodeId, (ResultId, f64)>,
+    /// Each join comes after those beneath it.
+    pub(crate) joins: Vec<JoinChoice>,
+}
+
+/// Where the rows that pass a guessed filter are likely to lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guess {
+    Scattered,
+    /// They may all lie in a few blocks, so a sample that finds none of them proves nothing.
+    Clustered,
+}
+
+impl Trace {
+    pub fn has_joins(&self) -> bool {
+        !self.joins.is_empty()
+    }
+
+    pub fn has_same_joins_as(&self, other: &Trace) -> bool {
+        self.joins.iter().all(|join| other.joins.contains(join))
+    }
+
+    pub fn scans_to_sample(&self) -> Vec<NodeId> {
+        self.guessed_scans.iter().map(|(node, _)| *node).collect()
+    }
+}
