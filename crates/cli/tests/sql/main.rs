@@ -11,6 +11,7 @@ mod outside;
 mod probes;
 mod protocol;
 mod reclamation;
+mod replanning;
 mod rules;
 mod scripts;
 mod sqllogictest;

@@ -13,11 +13,15 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning};
+use itertools::Itertools;
 use model::statistics::ColumnStatistics;
 use model::vocabulary::MOST_WORDS;
 use model::{Interval, Layout, Type, Value};
 
 use crate::scalar::widened_column;
+
+/// How many of two columns' frequent values are compared to estimate their join.
+const COMPARED_VALUES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -81,7 +85,9 @@ impl ColumnProfile {
     pub fn stored(statistics: &ColumnStatistics, ty: Type, origin: Origin) -> Self {
         let distinct = statistics.distinct.min(origin.rows).max(1.0);
         // In a sample of evenly spread values, some are commonest by chance.
-        let is_complete = statistics.frequent.len() as f64 >= 0.9 * distinct;
+        let listed: f64 = statistics.frequent.iter().map(|(_, share)| share).sum();
+        let is_complete =
+            statistics.frequent.len() as f64 >= 0.9 * distinct || listed + statistics.null_fraction >= 0.9;
         let frequent = statistics.frequent.iter().filter(|(_, share)| is_complete || *share > 2.0 / distinct);
         Self {
             distinct,
@@ -104,6 +110,13 @@ impl ColumnProfile {
     pub fn joint_domain(&self, other: &ColumnProfile) -> f64 {
         let (smaller, larger) = if self.domain < other.domain { (self, other) } else { (other, self) };
         if larger.distinct < smaller.domain { smaller.domain } else { larger.domain }
+    }
+
+    /// The fraction of the pairs of this column's rows and `other`'s in which both have the same one of their commonest values.
+    pub fn frequent_matches(&self, other: &ColumnProfile) -> f64 {
+        let pairs =
+            self.frequent.iter().take(COMPARED_VALUES).cartesian_product(other.frequent.iter().take(COMPARED_VALUES));
+        pairs.filter(|(own, theirs)| own.0 == theirs.0).map(|(own, theirs)| own.1 * theirs.1).sum()
     }
 
     /// The values, NULL among them, that each hold more than this fraction of the rows.
@@ -210,6 +223,8 @@ impl Profile {
             Expr::Case { branches, otherwise } => {
                 Some(branches.iter().map(|(_, then)| then).chain([&**otherwise]).map(|arm| self.of(arm).distinct).sum())
             }
+            // Its arguments usually stand for the same thing, as the two keys of a full join do.
+            Expr::Coalesce(args) => args.iter().map(|arg| self.of(arg).domain).reduce(f64::max),
             Expr::Call { args, ty, .. } => match (expr.meaning()?, args.as_slice()) {
                 (Meaning::Remainder, [_, Expr::Literal(Value::Int(modulus), _)]) if ty.is_integer() => {
                     Some(modulus.abs() as f64)

@@ -67,6 +67,8 @@ pub struct Equality {
     pub operands: [Operand; 2],
     pub nulls_equal: bool,
     pub class: Option<usize>,
+    /// See [`ColumnProfile::frequent_matches`].
+    pub frequent_matches: f64,
 }
 
 pub struct Operand {
@@ -267,7 +269,13 @@ impl Graph {
             Expr::Compare(op @ (CompareOp::Eq | CompareOp::NotDistinct), a, b) if !expr.is_volatile() => {
                 let operands = [a, b].map(|operand| self.operand(planner, operand, owner));
                 let is_joining = operands.iter().all(|operand| operand.relations != 0);
-                is_joining.then_some(Equality { operands, nulls_equal: *op == CompareOp::NotDistinct, class })
+                let frequent_matches = operands[0].profile.frequent_matches(&operands[1].profile);
+                is_joining.then_some(Equality {
+                    operands,
+                    nulls_equal: *op == CompareOp::NotDistinct,
+                    class,
+                    frequent_matches,
+                })
             }
             _ => None,
         };

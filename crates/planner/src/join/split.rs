@@ -31,6 +31,7 @@ pub struct Key<'a> {
     pub operands: [&'a Operand; 2],
     pub nulls_equal: bool,
     class: Option<usize>,
+    frequent_matches: f64,
 }
 
 impl Key<'_> {
@@ -102,7 +103,12 @@ impl<'a> Split<'a> {
         let [a, b] = &equality.operands;
         let fits = |operands: &[&Operand; 2]| (0..2).all(|side| is_within(operands[side].relations, self.sets[side]));
         let operands = [[a, b], [b, a]].into_iter().find(fits)?;
-        Some(Key { operands, nulls_equal: equality.nulls_equal, class: equality.class })
+        Some(Key {
+            operands,
+            nulls_equal: equality.nulls_equal,
+            class: equality.class,
+            frequent_matches: equality.frequent_matches,
+        })
     }
 
     pub fn keys(&self) -> &[Key<'a>] {
@@ -184,5 +190,7 @@ fn link_selectivity(keys: &[Key]) -> f64 {
     let widest = profiles(LEFT).zip(profiles(RIGHT)).map(|(left, right)| left.joint_domain(right)).fold(1.0, f64::max);
     let comparable = keys.iter().filter(|key| !key.nulls_equal).flat_map(|key| key.operands);
     let not_null: f64 = comparable.map(|operand| 1.0 - operand.profile.null_fraction).product();
-    not_null / together(LEFT).min(together(RIGHT)).max(widest)
+    let if_even = not_null / together(LEFT).min(together(RIGHT)).max(widest);
+    // A value that is common on both sides can make more pairs than all the others together.
+    if let [key] = keys { if_even.max(key.frequent_matches) } else { if_even }
 }

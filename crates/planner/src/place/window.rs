@@ -95,6 +95,8 @@ impl Planner<'_> {
         for (column, call) in &window.calls {
             if is_rank(&call.function) {
                 profile.add_ordinal(*column, profile.rows / partitions);
+            } else if let WindowFunction::Ntile(Expr::Literal(Value::Int(tiles @ 1..), _)) = call.function {
+                profile.add_ordinal(*column, profile.rows.min(tiles as f64));
             } else {
                 profile.add_unknown([*column]);
             }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ledgerline_planner::{Environment, Options, Planned, explain, plan};
+use ledgerline_planner::{Environment, Feedback, Options, Planned, explain, plan};
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{ObjectId, Result, Rule, Rules, SegmentId, Type, Value};
 use sql::InMemory;
@@ -16,6 +16,7 @@ pub struct Freight {
     statistics: HashMap<ObjectId, Arc<TableStatistics>>,
     pub segments: u16,
     pub options: Options,
+    pub feedback: Feedback,
 }
 
 pub fn freight() -> Freight {
@@ -27,7 +28,13 @@ pub fn freight() -> Freight {
         let columns = table.columns.iter().map(|it| (it.number, column(name, rows, &it.name, it.ty)));
         (table.id, Arc::new(TableStatistics { rows, columns: columns.collect() }))
     });
-    Freight { statistics: statistics.collect(), catalog, segments: 8, options: Options::default() }
+    Freight {
+        statistics: statistics.collect(),
+        catalog,
+        segments: 8,
+        options: Options::default(),
+        feedback: Feedback::default(),
+    }
 }
 
 impl Freight {
@@ -46,7 +53,7 @@ impl Freight {
             segments: self.segments,
             any_segment: SegmentId(2),
             statistics: &self.statistics,
-            feedback: &Default::default(),
+            feedback: &self.feedback,
             context: &self.catalog.context,
             options: self.options,
         };

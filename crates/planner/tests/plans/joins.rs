@@ -128,6 +128,25 @@ fn a_composite_foreign_key_is_not_taken_for_two_independent_ones() {
 }
 
 #[test]
+fn a_value_that_is_frequent_on_both_sides_of_a_join_counts_with_all_its_pairs() {
+    let rows = freight().estimate("SELECT 1 FROM shipment a JOIN shipment b USING (shipper_id)");
+    assert!(rows >= 3e6 * 3e6, "{rows}");
+}
+
+#[test]
+fn the_merged_key_of_a_full_join_has_the_values_of_one_side() {
+    let full = "(SELECT shipment_id, carrier_id FROM shipment) a FULL JOIN shipment b USING (shipment_id, carrier_id)";
+    let rows = freight().estimate(&format!("SELECT DISTINCT carrier_id FROM {full}"));
+    assert_eq!(rows.round(), 200.0);
+}
+
+#[test]
+fn ntile_has_as_many_values_as_tiles() {
+    let tiles = "SELECT ntile(10) OVER (PARTITION BY lane_id ORDER BY weight_kg) FROM shipment";
+    assert_eq!(freight().estimate(&format!("SELECT DISTINCT * FROM ({tiles}) t")).round(), 10.0);
+}
+
+#[test]
 fn both_ends_of_a_range_are_judged_together() {
     let rows = freight().estimate("SELECT 1 FROM shipment WHERE booked_date BETWEEN '2025-12-01' AND '2025-12-07'");
     assert!((90e3..100e3).contains(&rows), "{rows}");

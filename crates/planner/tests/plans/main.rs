@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod close;
+mod feedback;
 mod freight;
 mod joins;
 mod motions;

@@ -1,0 +1,44 @@
+//! Checks that a running statement is planned again when its estimates prove far off, and that this changes no result.
+
+use testbed::{Cluster, Reply, Wire};
+
+use crate::LEDGERLINE;
+
+const TABLES: &str = "
+    CREATE TABLE l AS SELECT n AS id, n % 2 AS kind, 0 AS zero FROM generate_series(1, 200000) n DISTRIBUTED BY (id);
+    CREATE TABLE r AS TABLE l DISTRIBUTED BY (id);
+    CREATE TABLE link AS SELECT n AS l_id, 200001 - n AS r_id FROM generate_series(3, 200000) n DISTRIBUTED RANDOMLY;
+    INSERT INTO link VALUES (1, 1), (2, 2);
+    CREATE TABLE result (id int) DISTRIBUTED BY (id);
+    ANALYZE";
+
+/// Each filter is taken to keep a few rows and keeps all, so the first plan joins `l` to `r` and forms 20 billion pairs.
+const QUERY: &str = "
+    SELECT l.id FROM l JOIN r ON l.kind = r.kind JOIN link ON l_id = l.id AND r_id = r.id
+    WHERE abs(l.id * l.zero) = 0 AND sign(l.id * l.zero) = 0 AND abs(r.id * r.zero) = 0 AND sign(r.id * r.zero) = 0";
+
+async fn lines(wire: &mut Wire, sql: &str) -> Vec<String> {
+    let line = |reply| match reply {
+        Reply::Row(row) => Some(String::from_utf8_lossy(row[0].as_deref()?).into_owned()),
+        Reply::Error { .. } => panic!("{sql}: {reply:?}"),
+        _ => None,
+    };
+    wire.query(sql).await.into_iter().filter_map(line).collect()
+}
+
+#[tokio::test]
+async fn a_statement_whose_first_plan_would_never_end_is_planned_again_and_takes_effect_once() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut wire = Wire::connect(cluster.port(), "-c statement_timeout=120s").await;
+    lines(&mut wire, TABLES).await;
+    assert_eq!(lines(&mut wire, &format!("{QUERY} ORDER BY 1")).await, ["1", "2"]);
+
+    let plan = lines(&mut wire, &format!("EXPLAIN ANALYZE {QUERY}")).await.join("\n");
+    for expected in ["Planned again after", "Found: Scan on", "Was: Hash Join on", "Now: Hash Join on"] {
+        assert!(plan.contains(expected), "{expected} is missing from\n{plan}");
+    }
+
+    // The first plan writes the rows of the union's first input before its joins are done.
+    lines(&mut wire, &format!("INSERT INTO result SELECT id FROM l UNION ALL {QUERY}")).await;
+    assert_eq!(lines(&mut wire, "SELECT count(*) FROM result").await, ["200002"]);
+}
