@@ -112,6 +112,8 @@ pub enum Rule {
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.
     SkewJoin,
+    /// Redistributes both sides of a join from the point at which its broadcast proves too large.
+    CappedBroadcast,
     /// Starts a statement again when the sizes or hot keys that it finds while running make another plan far cheaper.
     Replanning,
     /// Drops rows with a NULL join key before they move.

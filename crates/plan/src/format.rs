@@ -193,6 +193,10 @@ model::formats! {
         3 => RoundRobin,
         4 => Explicit(0 => column: Column),
         5 => Narrow { 0 => keys: Vec<Expr>, 1 => segments: u16 },
+        #[since(V2)] 45 => CappedBroadcast {
+            0 => keys: Vec<Expr>, 1 => cap: u64, 2 => standby: MotionId, 3 => agreement: MotionId
+        },
+        #[since(V2)] 46 => Standby { 0 => keys: Vec<Expr> },
     }
 
     enum HotKeys {

@@ -288,6 +288,18 @@ pub enum Routing {
         keys: Vec<Expr>,
         hot: HotKeys,
     },
+    /// For a join's build side. Each sender broadcasts its first `cap` rows, and redistributes any others by `keys`. The sites
+    /// then use the motion `agreement` to learn whether any had others. If none had, they bypass the motion `standby`.
+    CappedBroadcast {
+        keys: Vec<Expr>,
+        cap: u64,
+        standby: MotionId,
+        agreement: MotionId,
+    },
+    /// For the probe side of the same join, from all segments. It redistributes by `keys`, unless it is bypassed.
+    Standby {
+        keys: Vec<Expr>,
+    },
     /// To any receiver, evenly.
     RoundRobin,
     /// To the segment that this `Int4` column names.

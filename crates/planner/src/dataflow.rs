@@ -61,7 +61,10 @@ pub fn read(operator: &Operator) -> ColumnSet {
         Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
         Operator::Motion(motion) => match &motion.routing {
             Routing::Gather { merge } => columns_of(merge.iter().map(|key| &key.expr)),
-            Routing::Redistribute { keys, .. } | Routing::Narrow { keys, .. } => columns_of(keys),
+            Routing::Redistribute { keys, .. }
+            | Routing::Narrow { keys, .. }
+            | Routing::CappedBroadcast { keys, .. }
+            | Routing::Standby { keys } => columns_of(keys),
             Routing::Explicit(column) => [column.id].into(),
             Routing::Broadcast | Routing::RoundRobin => ColumnSet::new(),
         },

@@ -58,7 +58,8 @@ pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
 fn joins(planned: &Planned) -> Vec<String> {
     let movement = |input: &Node| match &input.operator {
         Operator::Motion(Motion { routing, .. }) => match routing {
-            Routing::Broadcast => "broadcast",
+            Routing::Broadcast | Routing::CappedBroadcast { .. } => "broadcast",
+            Routing::Standby { .. } => "in place",
             Routing::Gather { .. } => "gathered",
             Routing::Redistribute { hot: HotKeys::Stay(_), .. } => "redistributed except for hot keys",
             _ => "redistributed",
@@ -102,6 +103,10 @@ impl Writer<'_> {
     }
 
     fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
+        let has_run = self.actuals.is_some_and(|actuals| actuals.contains_key(&node.id));
+        if matches!(node.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. })) && !has_run {
+            return self.node(&node.inputs[0], gang, depth);
+        }
         let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
         let mut details = self.details(&node.operator);
         if self.costs {
@@ -229,6 +234,12 @@ impl Writer<'_> {
                 };
                 vec![("Hash Key", key), ("Segments", format!("the first {segments}"))]
             }
+            Routing::CappedBroadcast { keys, cap, .. } => {
+                vec![("Cap", format!("{cap} rows a sender, and the rest by {}", self.list(keys)))]
+            }
+            Routing::Standby { keys } => {
+                vec![("Hash Key", self.list(keys)), ("Reason", "the build side's broadcast passed its cap".to_owned())]
+            }
             Routing::RoundRobin => vec![("Hash Key", "none, round robin".to_owned())],
             Routing::Broadcast | Routing::Explicit(_) => Vec::new(),
         }
@@ -319,7 +330,8 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
         Operator::Motion(motion) => {
             let name = match motion.routing {
                 Routing::Gather { .. } => "Gather",
-                Routing::Broadcast => "Broadcast",
+                Routing::Broadcast | Routing::CappedBroadcast { .. } => "Broadcast",
+                Routing::Standby { .. } => "Standby Redistribute",
                 Routing::Redistribute { .. } | Routing::RoundRobin | Routing::Narrow { .. } => "Redistribute",
                 Routing::Explicit(_) => "Explicit Redistribute",
             };

@@ -9,7 +9,7 @@ use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, Trace, dataflow, empty_build, runtime_filter};
+use crate::{Environment, Trace, capped_broadcast, dataflow, empty_build, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<(Plan, Trace)> {
     let mut finisher = Finisher {
@@ -21,6 +21,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
         trace: Trace { cost: path.cost, ..Trace::default() },
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
+    capped_broadcast::apply(&mut root, &mut finisher.trace, &mut finisher.motions, &mut finisher.nodes)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules(), environment.segments)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
@@ -51,7 +52,7 @@ impl Finisher {
     fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
         let node = self.untraced_node(path, columns, gang)?;
         self.trace.results.extend(path.result.map(|result| (node.id, (result, path.rows))));
-        self.trace.joins.extend(path.join_choice);
+        self.trace.joins.extend(path.join_choice.map(|choice| (node.id, choice)));
         self.trace.guessed_scans.extend(path.guess.filter(|_| gang == Gang::All).map(|guess| (node.id, guess)));
         Ok(node)
     }

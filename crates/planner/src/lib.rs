@@ -9,7 +9,8 @@
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
-//!    [`empty_build`] marks the joins whose probe side may be skipped.
+//!    [`empty_build`] marks the joins whose probe side may be skipped, and [`capped_broadcast`] limits the broadcasts whose
+//!    size is in doubt.
 //! 5. [`validate`] checks the result.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
@@ -19,6 +20,7 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod capped_broadcast;
 mod constant_errors;
 mod cost;
 mod dataflow;

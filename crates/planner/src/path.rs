@@ -35,7 +35,7 @@ pub struct Path {
     pub rules: RuleSet,
     /// The result that it computes, if that has a name. This and the next two fields go into the plan's [`crate::Trace`].
     pub result: Option<ResultId>,
-    /// Set on the last operator of a join.
+    /// Set on a join.
     pub join_choice: Option<JoinChoice>,
     /// Set on a scan whose filters' selectivity was guessed.
     pub guess: Option<Guess>,

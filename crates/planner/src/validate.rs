@@ -34,6 +34,8 @@ impl Validator {
         check_columns(node)?;
         self.check_sites(node, gang)?;
         for (position, input) in node.inputs.iter().enumerate() {
+            let is_build_side = position == 1 && matches!(node.operator, Operator::Join(_));
+            require(is_build_side || cap_of(input).is_none(), node, "a capped broadcast is a build side")?;
             self.check(input, node.operator.input_gang(position, gang))?;
         }
         Ok(())
@@ -74,6 +76,7 @@ impl Validator {
                     JoinKind::Right | JoinKind::RightSemi | JoinKind::RightAnti => &[1],
                     _ => &[0],
                 };
+                require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
                 let is_repeated =
                     |side: &usize| is_copied(&node.inputs[*side]) && is_surely_spread(&node.inputs[1 - side]);
                 require(!preserved.iter().any(is_repeated), "a preserved row is on one site")
@@ -131,7 +134,26 @@ fn check_columns(node: &Node) -> Result<()> {
 
 fn is_copied(node: &Node) -> bool {
     let Operator::Motion(Motion { routing, .. }) = &node.operator else { return false };
-    matches!(routing, Routing::Broadcast | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. })
+    matches!(
+        routing,
+        Routing::Broadcast | Routing::CappedBroadcast { .. } | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. }
+    )
+}
+
+/// The standby motion that a build side needs, if it is a capped broadcast.
+fn cap_of(build: &Node) -> Option<MotionId> {
+    match build.operator {
+        Operator::Motion(Motion { routing: Routing::CappedBroadcast { standby, .. }, .. }) => Some(standby),
+        _ => None,
+    }
+}
+
+fn standby_of(probe: &Node) -> Option<MotionId> {
+    match probe.operator {
+        Operator::Motion(Motion { id, routing: Routing::Standby { .. }, .. }) => Some(id),
+        Operator::With { .. } => standby_of(&probe.inputs[1]),
+        _ => None,
+    }
 }
 
 fn is_surely_spread(node: &Node) -> bool {

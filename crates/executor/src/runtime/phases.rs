@@ -23,6 +23,7 @@
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
 //! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it.
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
+//! - So is the news that a broadcast stayed within its cap. All sites then bypass the same standby motion.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
 //!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`Node::writes_when_read`].

@@ -31,6 +31,10 @@ impl Run {
         if self.is_skipped(node) {
             return Ok(vec![stream::nothing()]);
         }
+        if self.is_bypassed(node) {
+            let workers = self.open(&node.inputs[0], gang, width)?;
+            return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
+        }
         let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
         let shares_state = node.operator.properties().shares_state;

@@ -9,11 +9,11 @@ use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
-use model::{Batch, Result, Rule, Site, SqlError, SqlState};
+use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
 use plan::logical::CteId;
-use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, RuntimeFilterId};
+use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
 use tokio::sync::mpsc;
 
 use crate::operator::{Breaker, Writer};
@@ -51,6 +51,8 @@ pub struct Run {
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
     /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
     skipped: Mutex<HashSet<NodeId>>,
+    /// The standby motions that have turned out not to be needed. Their rows stay where they are.
+    bypassed: Mutex<HashSet<MotionId>>,
     most_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
@@ -71,6 +73,7 @@ impl Run {
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
             skipped: Mutex::default(),
+            bypassed: Mutex::default(),
             most_workers,
             results,
         }
@@ -116,6 +119,7 @@ impl Run {
                     feeders.await?;
                 }
                 if let Sink::Build(node) = phase.sink {
+                    self.settle_capped_broadcast(node).await?;
                     self.skip_probe_side_if_empty(node).await?;
                 }
             }
@@ -127,12 +131,42 @@ impl Run {
         self.skipped.lock().contains(&node.id)
     }
 
+    pub fn is_bypassed(&self, node: &Node) -> bool {
+        matches!(node.operator, Operator::Motion(Motion { id, routing: Routing::Standby { .. }, .. })
+            if self.bypassed.lock().contains(&id))
+    }
+
+    /// Decides whether the probe side of the join `node` may stay where it is. Every site calls this after its build phase.
+    async fn settle_capped_broadcast(&self, node: &Node) -> Result<()> {
+        let build = &node.inputs[1];
+        let Operator::Motion(Motion { routing: Routing::CappedBroadcast { standby, agreement, .. }, .. }) =
+            build.operator
+        else {
+            return Ok(());
+        };
+        let is_within_cap = !self.local.meter(build).has_passed_cap.load(Relaxed);
+        if join::is_true_everywhere(&self.local, agreement, is_within_cap).await? {
+            self.bypassed.lock().insert(standby);
+        } else {
+            self.local.context.rules.record(Rule::CappedBroadcast);
+            // The filters were planned for a build side that is whole on every site. Each now lacks other sites' keys.
+            self.drop_filters_of(node);
+        }
+        Ok(())
+    }
+
+    fn drop_filters_of(&self, node: &Node) {
+        if let Operator::Join(join) = &node.operator {
+            self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+        }
+    }
+
     /// Every site calls this after the join's build phase, whether or not it runs the join.
     async fn skip_probe_side_if_empty(&self, node: &Node) -> Result<()> {
         let Operator::Join(Join { emptiness_exchange: Some(motion), .. }) = node.operator else { return Ok(()) };
         let has_rows =
             matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
-        if join::is_empty_everywhere(&self.local, motion, !has_rows).await? {
+        if join::is_true_everywhere(&self.local, motion, !has_rows).await? {
             self.local.context.rules.record(Rule::ProbeSideSkipping);
             node.inputs[0].visit(&mut |below| {
                 self.skipped.lock().insert(below.id);
@@ -148,7 +182,9 @@ impl Run {
             if self.is_skipped(node) {
                 return Ok(());
             }
-            if let Operator::Motion(motion) = &node.operator {
+            if let Operator::Motion(motion) = &node.operator
+                && !self.is_bypassed(node)
+            {
                 let feeders = self.feed(&node.inputs[0], motion.senders, width);
                 let feeders = try_join(feeders, motion::relay(&self.local, node, motion, gang));
                 if !self.local.grid.contains(motion.senders, self.local.here) {
@@ -160,10 +196,8 @@ impl Run {
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
             }
-            if let Operator::Join(join) = &node.operator {
-                // Every scan that could use them has been opened by now.
-                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
-            }
+            // Every scan that could use them has been opened by now.
+            self.drop_filters_of(node);
             Ok(())
         })
     }

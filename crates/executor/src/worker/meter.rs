@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -31,7 +31,9 @@ thread_local! {
 pub struct Meter {
     pub memory: Account,
     /// The keys by which a redistribution has sent rows.
-    pub keys: Arc<KeySample>,
+    pub keys: KeySample,
+    /// Whether a capped broadcast has redistributed any row from this site.
+    pub has_passed_cap: AtomicBool,
     sleep: Arc<Sleep>,
     streams_opened: AtomicU64,
     streams_ended: AtomicU64,
@@ -43,7 +45,8 @@ impl Meter {
     pub fn new(query: &Account, sleep: Arc<Sleep>) -> Self {
         Self {
             memory: query.metered(),
-            keys: Arc::default(),
+            keys: KeySample::default(),
+            has_passed_cap: AtomicBool::new(false),
             sleep,
             streams_opened: AtomicU64::new(0),
             streams_ended: AtomicU64::new(0),

@@ -79,7 +79,7 @@ impl Feedback {
     /// Returns the same feedback, but with the joins fixed as they are in `trace`.
     #[must_use]
     pub fn repeating(&self, trace: &Trace) -> Self {
-        Self { fixed_joins: trace.joins.clone(), ..self.clone() }
+        Self { fixed_joins: trace.joins.iter().map(|(_, choice)| *choice).collect(), ..self.clone() }
     }
 
     pub(crate) fn knows_sizes(&self) -> bool {
@@ -110,6 +110,18 @@ pub struct JoinChoice {
     pub hot: Option<usize>,
     pub build: usize,
     pub has_key_filters: bool,
+    /// Whether every site has all of the build side.
+    pub has_whole_build: bool,
+    /// See [`crate::capped_broadcast`].
+    pub cap: Option<u64>,
+}
+
+impl JoinChoice {
+    /// Whether the join, as it was planned, can come to be made in this way.
+    pub fn allows(&self, moves: [Move; 2], hot: Option<usize>, build: usize) -> bool {
+        let may_move_so = moves == self.moves || self.cap.is_some() && moves == [Move::Redistribute; 2];
+        may_move_so && hot == self.hot && build == self.build
+    }
 }
 
 /// What the planner assumed and chose in making a plan.
@@ -122,7 +134,7 @@ pub struct Trace {
     /// Each node that computes a named result, with the estimated rows of one copy of it.
     pub(crate) results: HashMap<NodeId, (ResultId, f64)>,
     /// Each join comes after those beneath it.
-    pub(crate) joins: Vec<JoinChoice>,
+    pub(crate) joins: Vec<(NodeId, JoinChoice)>,
 }
 
 /// Where the rows that pass a guessed filter are likely to lie.
@@ -139,7 +151,8 @@ impl Trace {
     }
 
     pub fn has_same_joins_as(&self, other: &Trace) -> bool {
-        self.joins.iter().all(|join| other.joins.contains(join))
+        let uncapped = |(_, choice): &(NodeId, JoinChoice)| JoinChoice { cap: None, ..*choice };
+        self.joins.iter().map(uncapped).eq(other.joins.iter().map(uncapped))
     }
 
     pub fn scans_to_sample(&self) -> Vec<NodeId> {

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use model::Site;
-use plan::physical::{Gang, HotKeys, Node, NodeId, NodeObservation, Operator, Routing, RuntimeFilterId};
+use plan::physical::{Gang, HotKeys, Motion, Node, NodeId, NodeObservation, Operator, Routing, RuntimeFilterId};
 use plan::{BreakerKind, Flow};
 
 use super::{Feedback, Guess, HotValues, RowBounds};
@@ -99,6 +99,10 @@ impl Walk<'_> {
         let inputs = node.inputs.iter().enumerate();
         let inputs = inputs.map(|(position, input)| self.node(input, node.operator.input_gang(position, gang)));
         let inputs = inputs.collect_vec();
+
+        if matches!(node.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. })) {
+            return inputs.into_iter().next().unwrap_or_default();
+        }
 
         let mut foreign_filters = inputs.iter().flat_map(|input| &input.foreign_filters).copied().collect_vec();
         match &node.operator {

@@ -9,10 +9,10 @@ use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
 
 use super::graph::{Condition, Operand};
-use super::is_within;
 use super::placement::{Placement, build_sides};
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
+use super::{is_within, members};
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
 use crate::locus::Sites;
@@ -25,6 +25,12 @@ const DROPPED_NULLS: f64 = 0.1;
 /// A side is cheap if it has no more rows than this, and costs no more than this fraction of the other side.
 const CHEAP_SIDE_ROWS: f64 = 1000.0;
 const CHEAP_SIDE_COST: f64 = 0.05;
+
+/// A broadcast passes its cap only if it has this many times its estimated rows, and at least so many rows.
+const CAP_FACTOR: f64 = 4.0;
+const LEAST_CAP: f64 = 100_000.0;
+/// The sites take a round of messages to agree on a cap, so a join whose inputs take fewer nanoseconds than this has none.
+const LEAST_COST_FOR_CAP: f64 = 3e6;
 
 pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
     let graph = search.graph;
@@ -106,6 +112,8 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
                 hot: placement.hot,
                 build: searched_build,
                 has_key_filters: !keys.is_empty(),
+                has_whole_build: sides[1].locus.sites.has_copies(),
+                cap: broadcast_cap(planner, search, &split, &placement, build, &sides),
             });
             let bounds = search.placer.bounds(search.graph, &split, build, input_rows[build]);
             let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
@@ -114,6 +122,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
+            let joined = Path { join_choice, ..joined };
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
             let joined = if swaps { joined.made_by(Rule::CheapSideBuild) } else { joined };
             let path = match conjunction(&split.filters) {
@@ -122,7 +131,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             };
             let result = (!candidate.is_aggregated).then(|| search.graph.id_of(candidate.set));
             // The search's figure also knows of skew, and of what run-time filters save.
-            Path { cost: candidate.cost, result, join_choice, ..path }
+            Path { cost: candidate.cost, result, ..path }
         }
     })
 }
@@ -145,6 +154,52 @@ fn should_build_on_probe_side(
         && candidates[probe].cost <= CHEAP_SIDE_COST * candidates[build].cost
         && !planner.is_in_recursion()
         && planner.rules().is_enabled(Rule::CheapSideBuild)
+}
+
+/// Returns the rows that each sender may broadcast, if the join's build side is a broadcast that should be capped.
+/// `inputs` are the probe side and the build side. See [`crate::capped_broadcast`].
+fn broadcast_cap(
+    planner: &Planner,
+    search: &Search,
+    split: &Split,
+    placement: &Placement,
+    build: usize,
+    inputs: &[Rc<Path>],
+) -> Option<u64> {
+    let [probe_side, build_side] = inputs else { unreachable!("a join has two inputs") };
+    let is_possible = placement.moves[build] == Move::Broadcast
+        && placement.sites == Sites::Spread
+        && !split.keys().is_empty()
+        && planner.rules().is_enabled(Rule::CappedBroadcast);
+    if !is_possible {
+        return None;
+    }
+    let exaggeration = planner.environment.options.exaggeration;
+    if exaggeration != 0 {
+        // Tests want small tables to pass their caps.
+        return Some(u64::from(exaggeration % 16));
+    }
+    // By this many rows, the broadcast has cost each segment about as much as redistributing the probe side would.
+    let segments = planner.cluster.segments;
+    let total = (probe_side.rows / segments).max(CAP_FACTOR * build_side.rows).max(LEAST_CAP);
+    let stored_rows = members(split.sets[build]).map(|member| search.graph.relations[member].stored_rows);
+    let keys: Vec<_> = (0..split.keys().len()).collect();
+    let is_worth_it = has_doubtful_size(build_side)
+        && (stored_rows.fold(0.0, f64::max) > total || build_side.cost > probe_side.cost)
+        && probe_side.cost + build_side.cost >= LEAST_COST_FOR_CAP
+        && split.skew(&keys, 1 - build).largest_share <= planner.cluster.hot_fraction();
+    let senders = if build_side.inputs[0].locus.sites == Sites::Spread { segments } else { 1.0 };
+    // A skewed result that was estimated well must not pass the cap of its busiest sender.
+    is_worth_it.then_some((total / senders).max(build_side.rows / 2.0) as u64)
+}
+
+/// Whether a path's estimate rests on more than the statistics of single columns.
+fn has_doubtful_size(path: &Path) -> bool {
+    let is_derived = matches!(
+        path.operator,
+        Operator::Join(_) | Operator::Filter(_) | Operator::CteScan { .. } | Operator::Aggregate { .. }
+    );
+    is_derived || path.guess.is_some() || path.inputs.iter().any(|input| has_doubtful_size(input))
 }
 
 /// Whether a side's rows affect the result only if they match a row of the other side.

@@ -302,9 +302,8 @@ impl Memo<'_> {
         });
         self.placer.placements(split, loci, placements);
         for placement in placements.iter() {
-            let is_allowed = |build: &&usize| {
-                self.fixed.is_none_or(|it| (it.moves, it.hot, it.build) == (placement.moves, placement.hot, **build))
-            };
+            let is_allowed =
+                |build: &&usize| self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build));
             let costs = build_sides(split)
                 .iter()
                 .filter(is_allowed)

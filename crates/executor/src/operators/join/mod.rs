@@ -8,10 +8,10 @@
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
 //! a complete join by itself, whatever its kind.
 
+mod agreement;
 mod band;
 mod build;
 mod columns;
-mod emptiness;
 mod filters;
 mod gatherer;
 mod index;
@@ -31,8 +31,8 @@ use futures::TryStreamExt;
 use memory::Account;
 use model::{Batch, Result};
 
+pub use self::agreement::is_true_everywhere;
 pub use self::build::Builder;
-pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::ReadyFilter;
 use self::probe::Prober;
 use self::spec::JoinSpec;

@@ -3,7 +3,7 @@
 //! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
@@ -15,7 +15,7 @@ use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
 use crate::rowset::oversize::{self, BatchSizeCheck};
-use crate::worker::key_sample::KeySample;
+use crate::worker::meter::Meter;
 
 pub enum Router {
     /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
@@ -31,7 +31,9 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
-    sample: Arc<KeySample>,
+    /// For a capped broadcast: how many more rows may go to all segments.
+    rows_to_broadcast: Option<AtomicU64>,
+    meter: Arc<Meter>,
 }
 
 enum Rule {
@@ -85,7 +87,7 @@ impl Router {
 
 /// Whether rows of one batch may go different ways.
 pub fn is_by_row(routing: &Routing) -> bool {
-    matches!(routing, Routing::Redistribute { .. } | Routing::Explicit(_) | Routing::Narrow { .. })
+    !matches!(routing, Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin)
 }
 
 impl Destination {
@@ -96,7 +98,7 @@ impl Destination {
         context: &Context,
         home: u16,
         segments: u16,
-        sample: Arc<KeySample>,
+        meter: Arc<Meter>,
     ) -> Result<Option<Self>> {
         let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
         let rule = match routing {
@@ -110,7 +112,7 @@ impl Destination {
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
             Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
-            Routing::Narrow { keys, .. } => {
+            Routing::Narrow { keys, .. } | Routing::CappedBroadcast { keys, .. } | Routing::Standby { keys } => {
                 let keys = keys.iter().map(compile).collect::<Result<_>>()?;
                 Rule::Hash { keys, hot_hashes: Vec::new(), hot_target: home }
             }
@@ -121,16 +123,33 @@ impl Destination {
             Routing::Narrow { .. } => return Err(SqlError::internal("a motion is to segments that do not exist")),
             _ => segments,
         };
-        Ok(Some(Destination { rule, segments, sample }))
+        let rows_to_broadcast =
+            if let Routing::CappedBroadcast { cap, .. } = *routing { Some(cap.into()) } else { None };
+        Ok(Some(Destination { rule, segments, rows_to_broadcast, meter }))
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
-        let mut pending = vec![batch.clone()];
-        let mut targets = Vec::new();
+        let broadcast = self.take_from_cap(batch.rows());
+        let mut targets = vec![self.segments; broadcast];
+        let mut pending = match broadcast {
+            0 => vec![batch.clone()],
+            all if all == batch.rows() => Vec::new(),
+            some => vec![batch.slice(some, batch.rows() - some)],
+        };
         while let Some(more) = oversize::apply_to_next(&mut pending, |piece| self.at_once(piece))? {
             targets.extend(more);
         }
         Ok(targets)
+    }
+
+    /// Returns how many of so many rows are to be broadcast.
+    fn take_from_cap(&self, rows: usize) -> usize {
+        let Some(left) = &self.rows_to_broadcast else { return 0 };
+        let rows = rows as u64;
+        let (Ok(before) | Err(before)) = left.fetch_update(Relaxed, Relaxed, |left| Some(left.saturating_sub(rows)));
+        // This is read only after the workers that set it have been joined.
+        self.meter.has_passed_cap.fetch_or(before < rows, Relaxed);
+        before.min(rows) as usize
     }
 
     fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
@@ -139,7 +158,7 @@ impl Destination {
                 let mut size_check = BatchSizeCheck::default();
                 let evaluate = |(key, ty): &(Evaluator, Type)| Ok((size_check.add(key.evaluate(batch)?)?, *ty));
                 let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
-                self.sample.add(&hashes);
+                self.meter.keys.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
                 for hot in hot_hashes {
                     for (target, hash) in targets.iter_mut().zip(&hashes) {

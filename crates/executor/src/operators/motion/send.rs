@@ -78,14 +78,19 @@ pub async fn send(
     let grid = local.grid;
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
-    let keys = local.meter(node).keys.clone();
-    let payload =
-        match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments(), keys)?
-        {
-            Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
-            Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
-            None => Payload::Batches(Some(sent)),
-        };
+    let meter = local.meter(node);
+    let payload = match Destination::new(
+        &motion.routing,
+        &available,
+        &local.context,
+        number(local.here),
+        grid.segments(),
+        meter,
+    )? {
+        Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
+        Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
+        None => Payload::Batches(Some(sent)),
+    };
     let stops = grid.peers(motion.senders, receivers, local.here).sends_to;
     send_leg(local, node, motion, (Leg::First, &stops), payload, workers).await
 }
