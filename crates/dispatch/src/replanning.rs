@@ -1,10 +1,11 @@
 //! Watches a running query's true sizes, and has it started again if a plan made with them is far cheaper.
 //!
-//! The coordinator looks at one segment at growing intervals. If some size or key there is far from what the planner assumed,
-//! it asks several, and then plans the query twice with what they have seen: once freely, and once with the running plan's
-//! joins. The query runs on meanwhile. It is stopped only if all of the new plan costs clearly less than the rest of the old.
+//! The coordinator looks at one segment at growing intervals. It asks several only about a long query: once to sample the
+//! scans whose size was guessed, and whenever that one segment shows a size or a key far from what the planner assumed.
+//! If they agree, it plans the query twice with what they have seen: once freely, and once with the running plan's joins.
+//! The query runs on meanwhile. It is stopped only if all of the new plan costs clearly less than the rest of the old.
 //!
-//! Invariant: the query never waits for anything here, and nothing here can fail it.
+//! Invariant: the segments never wait for anything here, and an error here only ends the watching.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,8 +25,11 @@ use crate::query::Dispatch;
 use crate::rows::Delivery;
 use crate::status::QueryRecord;
 
-/// A query that ends sooner than this is never looked at.
-const FIRST_LOOK: Duration = Duration::from_millis(10);
+/// A query is long if it is expected to take this many nanoseconds of processor time, or has taken them.
+const LONG_QUERY_NANOS: f64 = 200e6;
+/// The wait before the first look at a query that is expected to be long, and at any other.
+const EARLY_LOOK: Duration = Duration::from_millis(10);
+const LATE_LOOK: Duration = Duration::from_millis(40);
 /// This bounds how long a broadcast that was underestimated can go unnoticed.
 const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 /// A segment that takes longer to answer is left out.
@@ -84,14 +88,18 @@ impl Dispatch {
         let mut known = running.history.feedback.clone();
         let mut surprises = Vec::new();
         let mut planning_time = Duration::ZERO;
+        let mut is_long = planned.plan.cost >= LONG_QUERY_NANOS;
+        let first_look = if is_long { EARLY_LOOK } else { LATE_LOOK };
         loop {
-            tokio::time::sleep((began.elapsed() / 2).clamp(FIRST_LOOK, LONGEST_INTERVAL)).await;
+            tokio::time::sleep((began.elapsed() / 2).clamp(first_look, LONGEST_INTERVAL)).await;
             if delivery.has_begun() {
                 return None;
             }
-            if unsampled.is_empty() {
+            if !is_long || unsampled.is_empty() {
                 let observations = self.observe(&started, 1, &[]).await;
-                if planner::findings(planned, &known, &observations, Sensitivity::USUAL).surprises.is_empty() {
+                let glimpse = planner::findings(planned, &known, &observations, Sensitivity::USUAL);
+                is_long |= glimpse.work_done * started.segments.len() as f64 >= LONG_QUERY_NANOS;
+                if !is_long || glimpse.surprises.is_empty() && unsampled.is_empty() {
                     continue;
                 }
             }
@@ -137,10 +145,11 @@ impl Dispatch {
             Ok(self.plan_in(&context, running.options, running.rewritten, feedback).await?.0.trace)
         };
         let best = trace_with(&findings.feedback).await?;
-        if best.has_same_joins_as(&running.planned.trace) {
+        let repeating = findings.feedback.repeating(&running.planned.trace);
+        if repeating.fixes_the_joins_of(&best) {
             return Ok(false);
         }
-        let current = trace_with(&findings.feedback.repeating(&running.planned.trace)).await?;
+        let current = trace_with(&repeating).await?;
         Ok(current.cost - findings.work_done > LEAST_GAIN * best.cost)
     }
 

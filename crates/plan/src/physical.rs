@@ -363,6 +363,10 @@ impl Node {
         self.inputs.iter().for_each(|input| input.visit(visitor));
     }
 
+    pub fn is_standby(&self) -> bool {
+        matches!(self.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. }))
+    }
+
     pub fn column_ids(&self) -> Vec<ColumnId> {
         self.columns.iter().map(|column| column.id).collect()
     }

@@ -104,7 +104,7 @@ impl Writer<'_> {
 
     fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
         let has_run = self.actuals.is_some_and(|actuals| actuals.contains_key(&node.id));
-        if matches!(node.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. })) && !has_run {
+        if node.is_standby() && !has_run {
             return self.node(&node.inputs[0], gang, depth);
         }
         let mut heading = heading(&node.operator, gang, self.planned.plan.grid);

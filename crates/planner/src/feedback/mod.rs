@@ -71,15 +71,37 @@ pub struct HotValues {
 pub struct Feedback {
     rows: HashMap<ResultId, RowBounds>,
     pub(crate) hot_values: Vec<HotValues>,
+    /// The joins whose broadcast has passed its cap. They are not capped again, since their size is now known.
+    passed_caps: Vec<JoinChoice>,
     /// The choices that the search must repeat. It is empty unless a running plan is being costed.
     pub(crate) fixed_joins: Vec<JoinChoice>,
 }
 
 impl Feedback {
-    /// Returns the same feedback, but with the joins fixed as they are in `trace`.
+    /// Returns the same feedback, but with the joins fixed as the plan of `trace` is making them.
     #[must_use]
     pub fn repeating(&self, trace: &Trace) -> Self {
-        Self { fixed_joins: trace.joins.iter().map(|(_, choice)| *choice).collect(), ..self.clone() }
+        let as_made = |&(_, choice): &(NodeId, JoinChoice)| match choice.cap {
+            Some(_) if self.has_passed_cap(choice.tree, choice.sets) => JoinChoice {
+                moves: [Move::Redistribute; 2],
+                has_key_filters: false,
+                has_whole_build: false,
+                cap: None,
+                ..choice
+            },
+            _ => choice,
+        };
+        Self { fixed_joins: trace.joins.iter().map(as_made).collect(), ..self.clone() }
+    }
+
+    /// Whether the joins of `trace` are those that are fixed here, whatever their caps.
+    pub fn fixes_the_joins_of(&self, trace: &Trace) -> bool {
+        let uncapped = |choice: &JoinChoice| JoinChoice { cap: None, ..*choice };
+        self.fixed_joins.iter().map(uncapped).eq(trace.joins.iter().map(|(_, choice)| uncapped(choice)))
+    }
+
+    pub(crate) fn has_passed_cap(&self, tree: ResultId, sets: [u64; 2]) -> bool {
+        self.passed_caps.iter().any(|choice| choice.tree == tree && choice.sets == sets)
     }
 
     pub(crate) fn knows_sizes(&self) -> bool {
@@ -148,11 +170,6 @@ pub enum Guess {
 impl Trace {
     pub fn has_joins(&self) -> bool {
         !self.joins.is_empty()
-    }
-
-    pub fn has_same_joins_as(&self, other: &Trace) -> bool {
-        let uncapped = |(_, choice): &(NodeId, JoinChoice)| JoinChoice { cap: None, ..*choice };
-        self.joins.iter().map(uncapped).eq(other.joins.iter().map(uncapped))
     }
 
     pub fn scans_to_sample(&self) -> Vec<NodeId> {

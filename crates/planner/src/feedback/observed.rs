@@ -10,7 +10,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use model::Site;
-use plan::physical::{Gang, HotKeys, Motion, Node, NodeId, NodeObservation, Operator, Routing, RuntimeFilterId};
+use plan::physical::{Gang, HotKeys, Node, NodeId, NodeObservation, Operator, Routing, RuntimeFilterId};
 use plan::{BreakerKind, Flow};
 
 use super::{Feedback, Guess, HotValues, RowBounds};
@@ -100,7 +100,7 @@ impl Walk<'_> {
         let inputs = inputs.map(|(position, input)| self.node(input, node.operator.input_gang(position, gang)));
         let inputs = inputs.collect_vec();
 
-        if matches!(node.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. })) {
+        if node.is_standby() {
             return inputs.into_iter().next().unwrap_or_default();
         }
 
@@ -110,6 +110,7 @@ impl Walk<'_> {
             Operator::Join(join) => {
                 foreign_filters.retain(|id| join.runtime_filters.iter().all(|own| own.id != *id));
                 node.inputs.iter().for_each(|input| self.find_hot_keys(input));
+                self.note_passed_cap(node);
             }
             _ => {}
         }
@@ -190,6 +191,22 @@ impl Walk<'_> {
             let name = describe(self.planned, node, gang);
             self.findings.surprises.push(format!("{name} has {how}{corrected:.0} rows, not {estimate:.0}"));
             self.findings.stakes += cost::ROW_AHEAD * larger * copies;
+        }
+    }
+
+    /// A broadcast can pass its cap although it is the best plan, if one sender has most of its rows.
+    fn note_passed_cap(&mut self, join: &Node) {
+        let feedback = &mut self.findings.feedback;
+        let probe = &join.inputs[0];
+        if probe.is_standby()
+            && self.nodes.contains_key(&probe.id)
+            && let Some((_, choice)) = self.planned.trace.joins.iter().find(|(node, _)| *node == join.id)
+            && !feedback.has_passed_cap(choice.tree, choice.sets)
+        {
+            feedback.passed_caps.push(*choice);
+            let name = describe(self.planned, join, Gang::All);
+            self.findings.surprises.push(format!("the broadcast for {name} has passed its cap"));
+            self.findings.stakes += cost::ROW_AHEAD * probe.estimated_rows;
         }
     }
 

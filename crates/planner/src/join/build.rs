@@ -171,7 +171,8 @@ fn broadcast_cap(
         && placement.sites == Sites::Spread
         && !split.keys().is_empty()
         && planner.rules().is_enabled(Rule::CappedBroadcast);
-    if !is_possible {
+    let tree = search.graph.id_of(search.graph.all());
+    if !is_possible || planner.environment.feedback.has_passed_cap(tree, split.sets) {
         return None;
     }
     let exaggeration = planner.environment.options.exaggeration;
@@ -179,9 +180,10 @@ fn broadcast_cap(
         // Tests want small tables to pass their caps.
         return Some(u64::from(exaggeration % 16));
     }
-    // By this many rows, the broadcast has cost each segment about as much as redistributing the probe side would.
+    // By this many rows, the broadcast has cost each segment about as much as redistributing the probe side would,
+    // since a row that is received and put in a hash table costs about twice as much as one that is only moved.
     let segments = planner.cluster.segments;
-    let total = (probe_side.rows / segments).max(CAP_FACTOR * build_side.rows).max(LEAST_CAP);
+    let total = (probe_side.rows / segments / 2.0).max(CAP_FACTOR * build_side.rows).max(LEAST_CAP);
     let stored_rows = members(split.sets[build]).map(|member| search.graph.relations[member].stored_rows);
     let keys: Vec<_> = (0..split.keys().len()).collect();
     let is_worth_it = has_doubtful_size(build_side)

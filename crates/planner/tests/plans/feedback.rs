@@ -1,7 +1,7 @@
 //! What the planner makes of the segments' observations of a running plan.
 
 use ledgerline_planner::{Feedback, Findings, Planned, Sensitivity, findings};
-use model::{SegmentId, Site};
+use model::{Rule, SegmentId, Site};
 use plan::physical::{Node, NodeObservation, Operator, Routing, ScanSample};
 
 use crate::freight::{Freight, freight};
@@ -32,19 +32,47 @@ fn with_feedback(segments: u16, feedback: Feedback) -> Freight {
 
 #[test]
 fn an_underestimated_broadcast_to_192_segments_is_given_up_after_a_hundredth_of_its_rows() {
-    let first = with_feedback(192, Feedback::default());
+    let uncapped = |feedback| with_feedback(192, feedback).without([Rule::CappedBroadcast]);
+    let first = uncapped(Feedback::default());
     assert!(first.explain(UNDERESTIMATED).contains("Broadcast Motion 192:192"));
     let running = first.plan(UNDERESTIMATED).unwrap();
     let scan = NodeObservation::unopened(scan_of(&running, "shipment").id);
     let found = seen(&running, &[NodeObservation { rows: 520, done: 0.01, ..scan }]);
     assert_eq!(found.surprises, ["Scan on shipment s has at least 998400 rows, not 250"]);
 
-    let repeated = with_feedback(192, found.feedback.repeating(&running.trace));
+    let repeated = uncapped(found.feedback.repeating(&running.trace));
     assert!(repeated.explain(UNDERESTIMATED).contains("Broadcast Motion"));
-    let revised = with_feedback(192, found.feedback);
+    let revised = uncapped(found.feedback);
     assert!(!revised.explain(UNDERESTIMATED).contains("Broadcast Motion"));
     let cost = |freight: &Freight| freight.plan(UNDERESTIMATED).unwrap().trace.cost;
     assert!(cost(&repeated) > 5.0 * cost(&revised));
+}
+
+/// A few lanes are expected, and 100 million events stay where they are unless there turn out to be many.
+const CAPPED: &str = "FROM shipment_event e JOIN shipment s ON s.lane_id = e.facility_id
+                      WHERE abs(s.weight_kg) = 1 AND abs(s.carrier_id) = 1";
+
+#[test]
+fn a_broadcast_is_capped_only_if_nothing_above_depends_on_where_the_join_runs() {
+    assert!(freight().explain(&format!("SELECT count(*) {CAPPED} GROUP BY s.carrier_id")).contains("Cap: "));
+    let grouped_in_place = freight()
+        .explain(&format!("SELECT e.shipment_id, mode() WITHIN GROUP (ORDER BY s.carrier_id) {CAPPED} GROUP BY 1"));
+    assert!(grouped_in_place.contains("Broadcast Motion") && !grouped_in_place.contains("Cap: "), "{grouped_in_place}");
+}
+
+#[test]
+fn a_small_broadcast_that_passed_its_cap_on_one_sender_is_costed_as_a_redistribution_and_not_capped_again() {
+    let sql = format!("SELECT count(*) {CAPPED}");
+    let running = freight().plan(&sql).unwrap();
+    let standby = node_of(
+        &running,
+        |operator| matches!(operator, Operator::Motion(motion) if matches!(motion.routing, Routing::Standby { .. })),
+    );
+    let found = seen(&running, &[NodeObservation::unopened(standby.id)]);
+    let repeated = with_feedback(8, found.feedback.repeating(&running.trace)).explain(&sql);
+    assert!(!repeated.contains("Broadcast Motion"), "{repeated}");
+    let revised = with_feedback(8, found.feedback).explain(&sql);
+    assert!(revised.contains("Broadcast Motion") && !revised.contains("Cap: "), "{revised}");
 }
 
 #[test]
@@ -71,7 +99,7 @@ fn an_empty_sample_shows_a_scan_to_be_small_only_if_its_rows_could_not_lie_elsew
 fn a_pair_of_keys_that_turns_out_hot_is_left_in_place() {
     let sql = "SELECT count(*) FROM invoice_line l LEFT JOIN shipment s ON s.lane_id = l.charge_code_id + 1
                AND s.carrier_id = l.charge_code_id + 2";
-    let by_hash = |feedback| with_feedback(8, feedback).without([model::Rule::BroadcastJoin]);
+    let by_hash = |feedback| with_feedback(8, feedback).without([Rule::BroadcastJoin]);
     let running = by_hash(Feedback::default()).plan(sql).unwrap();
     let motion = node_of(
         &running,
