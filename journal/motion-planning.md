@@ -69,8 +69,8 @@ milliseconds of processor time over all processes, best of 3, from two rounds on
 
 ## Not done
 
-- Hot keys come only from statistics and from the NULLs that outer joins add, not from watching a running query, and only
-  for joins on one key. A window's largest partition is still on one segment, unless it is a
+- Hot keys are known beforehand only from statistics and from the NULLs that outer joins add, and only for joins on one
+  key. Others are [found while the query runs](replanning.md). A window's largest partition is still on one segment, unless it is a
   [running total](sorting-and-windows.md).
-- No stage is planned again once true sizes are known.
+- A query can be [planned again](replanning.md) once true sizes are known, but a single stage cannot.
 - A redistribution is to one segment or to all; there is no width in between. [many-segments.md](many-segments.md) has what a large cluster does instead.

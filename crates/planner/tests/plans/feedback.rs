@@ -8,7 +8,7 @@ use crate::freight::{Freight, freight};
 
 /// The filter is taken to keep a few hundred of the 10 million shipments.
 const UNDERESTIMATED: &str = "SELECT count(*) FROM shipment s JOIN payment p ON p.amount = s.weight_kg
-                              WHERE abs(s.lane_id) = 1 AND abs(s.carrier_id) = 1";
+                              WHERE abs(s.lane_id) = 1 AND abs(s.consignee_id) = 1";
 
 fn node_of(planned: &Planned, is_it: impl Fn(&Operator) -> bool) -> &Node {
     let mut found = None;
@@ -50,13 +50,13 @@ fn an_underestimated_broadcast_to_192_segments_is_given_up_after_a_hundredth_of_
 
 /// A few lanes are expected, and 100 million events stay where they are unless there turn out to be many.
 const CAPPED: &str = "FROM shipment_event e JOIN shipment s ON s.lane_id = e.facility_id
-                      WHERE abs(s.weight_kg) = 1 AND abs(s.carrier_id) = 1";
+                      WHERE abs(s.weight_kg) = 1 AND abs(s.consignee_id) = 1";
 
 #[test]
 fn a_broadcast_is_capped_only_if_nothing_above_depends_on_where_the_join_runs() {
-    assert!(freight().explain(&format!("SELECT count(*) {CAPPED} GROUP BY s.carrier_id")).contains("Cap: "));
+    assert!(freight().explain(&format!("SELECT count(*) {CAPPED} GROUP BY s.consignee_id")).contains("Cap: "));
     let grouped_in_place = freight()
-        .explain(&format!("SELECT e.shipment_id, mode() WITHIN GROUP (ORDER BY s.carrier_id) {CAPPED} GROUP BY 1"));
+        .explain(&format!("SELECT e.shipment_id, mode() WITHIN GROUP (ORDER BY s.consignee_id) {CAPPED} GROUP BY 1"));
     assert!(grouped_in_place.contains("Broadcast Motion") && !grouped_in_place.contains("Cap: "), "{grouped_in_place}");
 }
 
@@ -91,14 +91,14 @@ fn an_empty_sample_shows_a_scan_to_be_small_only_if_its_rows_could_not_lie_elsew
         let scan = NodeObservation::unopened(scan_of(&running, "shipment").id);
         seen(&running, &[NodeObservation { sample, ..scan }]).surprises
     };
-    assert_eq!(surprises("s.lane_id < s.carrier_id"), ["Scan on shipment s has about 305 rows, not 3333333"]);
-    assert!(surprises("s.shipment_id < s.carrier_id").is_empty());
+    assert_eq!(surprises("s.lane_id < s.consignee_id"), ["Scan on shipment s has about 305 rows, not 3333333"]);
+    assert!(surprises("s.shipment_id < s.consignee_id").is_empty());
 }
 
 #[test]
 fn a_pair_of_keys_that_turns_out_hot_is_left_in_place() {
     let sql = "SELECT count(*) FROM invoice_line l LEFT JOIN shipment s ON s.lane_id = l.charge_code_id + 1
-               AND s.carrier_id = l.charge_code_id + 2";
+               AND s.consignee_id = l.charge_code_id + 2";
     let by_hash = |feedback| with_feedback(8, feedback).without([Rule::BroadcastJoin]);
     let running = by_hash(Feedback::default()).plan(sql).unwrap();
     let motion = node_of(

@@ -135,9 +135,9 @@ fn a_value_that_is_frequent_on_both_sides_of_a_join_counts_with_all_its_pairs() 
 
 #[test]
 fn the_merged_key_of_a_full_join_has_the_values_of_one_side() {
-    let full = "(SELECT shipment_id, carrier_id FROM shipment) a FULL JOIN shipment b USING (shipment_id, carrier_id)";
-    let rows = freight().estimate(&format!("SELECT DISTINCT carrier_id FROM {full}"));
-    assert_eq!(rows.round(), 200.0);
+    let full = "(SELECT shipment_id, lane_id FROM shipment) a FULL JOIN shipment b USING (shipment_id, lane_id)";
+    let rows = freight().estimate(&format!("SELECT DISTINCT lane_id FROM {full}"));
+    assert_eq!(rows.round(), 20e3);
 }
 
 #[test]
