@@ -43,6 +43,7 @@ def main():
     add("--dir", required=True, help="the cluster's folder")
     add("--binary", default="target/release/ledgerline")
     add("--rows", type=int, default=30_000_000, help="as given to closebench's load")
+    add("--without", default="", help="a rule that stays off in all runs")
     add("--only", default="", help="a pattern for the names of the queries")
     add("--runs", type=int, default=3)
     add("--draw", type=int, default=1, help="which parameters")
@@ -61,7 +62,7 @@ def main():
             continue
         off, on = [], []
         for _ in range(args.runs):
-            for runs, disabled in ((off, args.rule), (on, "")):
+            for runs, disabled in ((off, f"{args.rule},{args.without}".strip(",")), (on, args.without)):
                 session.execute(f"SET ledgerline.disabled_rules = '{disabled}'")
                 runs.append(measure(session, pids, sql))
         assert all(run[2] == off[0][2] for run in off + on), f"the answers to {path.stem} differ"

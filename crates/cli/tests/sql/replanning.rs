@@ -5,17 +5,17 @@ use testbed::{Cluster, Reply, Wire};
 use crate::LEDGERLINE;
 
 const TABLES: &str = "
-    CREATE TABLE l AS SELECT n AS id, n % 2 AS kind, 0 AS zero FROM generate_series(1, 200000) n DISTRIBUTED BY (id);
+    CREATE TABLE l AS SELECT n AS id, n % 10 AS kind, 0 AS zero FROM generate_series(1, 200000) n DISTRIBUTED BY (id);
     CREATE TABLE r AS TABLE l DISTRIBUTED BY (id);
-    CREATE TABLE link AS SELECT n AS l_id, 200001 - n AS r_id FROM generate_series(3, 200000) n DISTRIBUTED RANDOMLY;
-    INSERT INTO link VALUES (1, 1), (2, 2);
+    CREATE TABLE link AS SELECT n AS r_id FROM generate_series(199999, 400000) n DISTRIBUTED RANDOMLY;
     CREATE TABLE result (id int) DISTRIBUTED BY (id);
     ANALYZE";
 
-/// Each filter is taken to keep a few rows and keeps all, so the first plan joins `l` to `r` and forms 20 billion pairs.
+/// The filter is taken to keep one row and keeps all, so the first plan joins `l` to `r` first, and forms 4 billion pairs.
+/// Only two rows of `r` are in `link`.
 const QUERY: &str = "
-    SELECT l.id FROM l JOIN r ON l.kind = r.kind JOIN link ON l_id = l.id AND r_id = r.id
-    WHERE abs(l.id * l.zero) = 0 AND sign(l.id * l.zero) = 0 AND abs(r.id * r.zero) = 0 AND sign(r.id * r.zero) = 0";
+    SELECT l.id FROM l JOIN r ON l.kind = r.kind JOIN link ON r_id = r.id
+    WHERE abs(l.id * l.zero) = 0 AND sign(l.id * l.zero) = 0 AND l.id * l.zero = 0";
 
 async fn lines(wire: &mut Wire, sql: &str) -> Vec<String> {
     let line = |reply| match reply {
@@ -27,18 +27,17 @@ async fn lines(wire: &mut Wire, sql: &str) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn a_statement_whose_first_plan_would_never_end_is_planned_again_and_takes_effect_once() {
+async fn a_statement_whose_first_plan_would_take_minutes_is_planned_again_and_takes_effect_once() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
-    let mut wire = Wire::connect(cluster.port(), "-c statement_timeout=120s").await;
+    let mut wire = Wire::connect(cluster.port(), "-c statement_timeout=120s -c ledgerline.runtime_filters=off").await;
     lines(&mut wire, TABLES).await;
-    assert_eq!(lines(&mut wire, &format!("{QUERY} ORDER BY 1")).await, ["1", "2"]);
+    assert_eq!(lines(&mut wire, QUERY).await.len(), 40_000);
 
     let plan = lines(&mut wire, &format!("EXPLAIN ANALYZE {QUERY}")).await.join("\n");
     for expected in ["Planned again after", "Found: Scan on", "Was: Hash Join on", "Now: Hash Join on"] {
         assert!(plan.contains(expected), "{expected} is missing from\n{plan}");
     }
 
-    // The first plan writes the rows of the union's first input before its joins are done.
     lines(&mut wire, &format!("INSERT INTO result SELECT id FROM l UNION ALL {QUERY}")).await;
-    assert_eq!(lines(&mut wire, "SELECT count(*) FROM result").await, ["200002"]);
+    assert_eq!(lines(&mut wire, "SELECT count(*) FROM result").await, ["240000"]);
 }

@@ -212,15 +212,16 @@ SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON x.hot = y.k;
 SET ledgerline.broadcast = off;
 -- does not fire: skew_join
 SELECT max(x.id + y.id) FROM fact x FULL JOIN fact y ON x.hot = y.k;
-SET ledgerline.exaggeration = 16;
+SET ledgerline.exaggeration = 18;
 -- fires: capped_broadcast
 SELECT count(*), count(name), max(v) FROM fact LEFT JOIN dim ON d = low;
-SET ledgerline.exaggeration = 16;
+SET ledgerline.exaggeration = 18;
 -- does not fire: capped_broadcast
-SELECT fact.id, count(name) FROM fact LEFT JOIN dim ON d = low GROUP BY 1;
+SELECT fact.id, count(DISTINCT name) FROM fact LEFT JOIN dim ON d = low GROUP BY 1;
 SET ledgerline.force_replanning = on;
+SET ledgerline.broadcast = off;
 -- fires: replanning
-SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON least(x.hot, x.k) = y.k AND least(x.hot, x.id) = y.d;
+SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON least(x.hot, x.k) % 50 = y.k AND least(x.hot, x.id) % 50 = y.d;
 SET ledgerline.force_replanning = on;
 -- does not fire: replanning
 SELECT count(*) FROM fact x JOIN fact y ON x.id = y.id;

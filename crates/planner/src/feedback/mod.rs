@@ -128,6 +128,8 @@ pub struct JoinChoice {
     /// The whole tree of joins, and the two sets of its relations that this join unites.
     pub tree: ResultId,
     pub sets: [u64; 2],
+    /// Whether each input was aggregated early, or had its duplicates removed.
+    pub are_reduced: [bool; 2],
     pub moves: [Move; 2],
     pub hot: Option<usize>,
     pub build: usize,

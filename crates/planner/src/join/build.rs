@@ -108,6 +108,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let join_choice = Some(JoinChoice {
                 tree: search.graph.id_of(search.graph.all()),
                 sets: split.sets,
+                are_reduced: inputs.map(|id| search.candidate(id)).map(|it| it.is_reduced(search.entry(it.set))),
                 moves: placement.moves,
                 hot: placement.hot,
                 build: searched_build,

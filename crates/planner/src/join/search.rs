@@ -35,6 +35,13 @@ pub struct Candidate {
     pub is_aggregated: bool,
 }
 
+impl Candidate {
+    /// Whether it was aggregated early, or is a relation without its duplicates. `entry` is that of its set.
+    pub fn is_reduced(&self, entry: &Entry) -> bool {
+        self.is_aggregated || matches!(self.step, Step::Leaf(_)) && self.rows < 0.9 * entry.rows
+    }
+}
+
 #[derive(Clone, Copy)]
 pub enum Step {
     /// The relation's path with this position.
@@ -284,6 +291,10 @@ impl Memo<'_> {
         // At most one side of a join may be aggregated early, since partial results are not scaled by the sizes of the
         // other side's groups.
         if candidates[LEFT].is_aggregated && candidates[RIGHT].is_aggregated {
+            return;
+        }
+        let are_reduced = || [LEFT, RIGHT].map(|side| candidates[side].is_reduced(entries[side]));
+        if self.fixed.is_some_and(|fixed| fixed.are_reduced != are_reduced()) {
             return;
         }
         let is_aggregated = candidates[LEFT].is_aggregated || candidates[RIGHT].is_aggregated;

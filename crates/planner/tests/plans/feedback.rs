@@ -7,7 +7,8 @@ use plan::physical::{Node, NodeObservation, Operator, Routing, ScanSample};
 use crate::freight::{Freight, freight};
 
 /// The filter is taken to keep a few hundred of the 10 million shipments.
-const UNDERESTIMATED: &str = "SELECT count(*) FROM shipment s JOIN payment p ON p.amount = s.weight_kg
+const UNDERESTIMATED: &str =
+    "SELECT max(s.tracking_no + p.payment_id) FROM shipment s JOIN payment p ON p.amount = s.weight_kg
                               WHERE abs(s.lane_id) = 1 AND abs(s.consignee_id) = 1";
 
 fn node_of(planned: &Planned, is_it: impl Fn(&Operator) -> bool) -> &Node {
@@ -54,7 +55,7 @@ const CAPPED: &str = "FROM shipment_event e JOIN shipment s ON s.lane_id = e.fac
 
 #[test]
 fn a_broadcast_is_capped_only_if_nothing_above_depends_on_where_the_join_runs() {
-    assert!(freight().explain(&format!("SELECT count(*) {CAPPED} GROUP BY s.consignee_id")).contains("Cap: "));
+    assert!(freight().explain(&format!("SELECT max(e.event_id + s.tracking_no) {CAPPED}")).contains("Cap: "));
     let grouped_in_place = freight()
         .explain(&format!("SELECT e.shipment_id, mode() WITHIN GROUP (ORDER BY s.consignee_id) {CAPPED} GROUP BY 1"));
     assert!(grouped_in_place.contains("Broadcast Motion") && !grouped_in_place.contains("Cap: "), "{grouped_in_place}");
@@ -62,7 +63,7 @@ fn a_broadcast_is_capped_only_if_nothing_above_depends_on_where_the_join_runs() 
 
 #[test]
 fn a_small_broadcast_that_passed_its_cap_on_one_sender_is_costed_as_a_redistribution_and_not_capped_again() {
-    let sql = format!("SELECT count(*) {CAPPED}");
+    let sql = format!("SELECT max(e.event_id + s.tracking_no) {CAPPED}");
     let running = freight().plan(&sql).unwrap();
     let standby = node_of(
         &running,
@@ -73,6 +74,18 @@ fn a_small_broadcast_that_passed_its_cap_on_one_sender_is_costed_as_a_redistribu
     assert!(!repeated.contains("Broadcast Motion"), "{repeated}");
     let revised = with_feedback(8, found.feedback).explain(&sql);
     assert!(revised.contains("Broadcast Motion") && !revised.contains("Cap: "), "{revised}");
+}
+
+#[test]
+fn a_running_plan_is_not_costed_with_an_early_aggregation_that_it_lacks() {
+    let sql = UNDERESTIMATED.replace("max(s.tracking_no + p.payment_id)", "count(*)");
+    let running = with_feedback(192, Feedback::default()).plan(&sql).unwrap();
+    let scan = NodeObservation::unopened(scan_of(&running, "shipment").id);
+    let found = seen(&running, &[NodeObservation { rows: 50_000, done: 1.0, ..scan }]);
+    let aggregates_early = |feedback| with_feedback(192, feedback).explain(&sql).contains("Group Key");
+    assert!(!aggregates_early(Feedback::default()));
+    assert!(!aggregates_early(found.feedback.repeating(&running.trace)));
+    assert!(aggregates_early(found.feedback));
 }
 
 #[test]
@@ -97,8 +110,8 @@ fn an_empty_sample_shows_a_scan_to_be_small_only_if_its_rows_could_not_lie_elsew
 
 #[test]
 fn a_pair_of_keys_that_turns_out_hot_is_left_in_place() {
-    let sql = "SELECT count(*) FROM invoice_line l LEFT JOIN shipment s ON s.lane_id = l.charge_code_id + 1
-               AND s.consignee_id = l.charge_code_id + 2";
+    let sql = "SELECT max(e.event_id + s.tracking_no)
+               FROM shipment_event e LEFT JOIN shipment s ON s.lane_id = e.carrier_id AND s.service_id = e.facility_id";
     let by_hash = |feedback| with_feedback(8, feedback).without([Rule::BroadcastJoin]);
     let running = by_hash(Feedback::default()).plan(sql).unwrap();
     let motion = node_of(
