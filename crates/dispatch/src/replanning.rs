@@ -25,13 +25,15 @@ use crate::query::Dispatch;
 use crate::rows::Delivery;
 use crate::status::QueryRecord;
 
-/// A query is long if it is expected to take this many nanoseconds of processor time, or has taken them.
+/// A query is long if it is expected to take this many nanoseconds of processor time ...
 const LONG_QUERY_NANOS: f64 = 200e6;
+/// ... or once its nodes have output this many rows. Its running time says little, since on a busy cluster all are slow.
+const LONG_QUERY_ROWS: u64 = 4_000_000;
 /// The wait before the first look at a query that is expected to be long, and at any other.
 const EARLY_LOOK: Duration = Duration::from_millis(10);
 const LATE_LOOK: Duration = Duration::from_millis(40);
 /// This bounds how long a broadcast that was underestimated can go unnoticed.
-const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
 /// A segment that takes longer to answer is left out.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// The rest of the running plan must cost this many times the whole of the new one, since costs are rough.
@@ -91,15 +93,17 @@ impl Dispatch {
         let mut is_long = planned.plan.cost >= LONG_QUERY_NANOS;
         let first_look = if is_long { EARLY_LOOK } else { LATE_LOOK };
         loop {
-            tokio::time::sleep((began.elapsed() / 2).clamp(first_look, LONGEST_INTERVAL)).await;
+            let interval = if is_long { began.elapsed() / 2 } else { 2 * began.elapsed() };
+            tokio::time::sleep(interval.clamp(first_look, LONGEST_INTERVAL)).await;
             if delivery.has_begun() {
                 return None;
             }
             if !is_long || unsampled.is_empty() {
                 let observations = self.observe(&started, 1, &[]).await;
-                let glimpse = planner::findings(planned, &known, &observations, Sensitivity::USUAL);
-                is_long |= glimpse.work_done * started.segments.len() as f64 >= LONG_QUERY_NANOS;
-                if !is_long || glimpse.surprises.is_empty() && unsampled.is_empty() {
+                let rows: u64 = observations.iter().flat_map(|(_, nodes)| nodes).map(|node| node.rows).sum();
+                is_long |= rows * started.segments.len() as u64 >= LONG_QUERY_ROWS;
+                let surprises = || planner::findings(planned, &known, &observations, Sensitivity::USUAL).surprises;
+                if !is_long || unsampled.is_empty() && surprises().is_empty() {
                     continue;
                 }
             }

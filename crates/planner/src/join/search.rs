@@ -315,6 +315,9 @@ impl Memo<'_> {
         for placement in placements.iter() {
             let is_allowed =
                 |build: &&usize| self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build));
+            // A broadcast that passes its cap loses its run-time filters.
+            let is_fallback = self.fixed.is_some_and(|it| it.moves != placement.moves);
+            let work = if is_fallback { Work { filtering: [Filtering::NONE; 2], ..work } } else { work };
             let costs = build_sides(split)
                 .iter()
                 .filter(is_allowed)
