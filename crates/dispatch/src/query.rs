@@ -58,7 +58,7 @@ pub struct Dispatch {
 /// How the run of one plan ended, if it did not fail.
 enum Ending {
     Finished(Finished),
-    HasEmptyInput(SmallerPlan),
+    HasEmptyInput(Box<SmallerPlan>),
     Misestimated(History),
 }
 
@@ -255,13 +255,13 @@ impl Dispatch {
             let ending = tokio::select! {
                 biased;
                 ending = run => ending?,
-                Some(found) = probes, if may_probe => Ending::HasEmptyInput(found),
+                Some(found) = probes, if may_probe => Ending::HasEmptyInput(found.into()),
             };
             match ending {
                 Ending::Finished(finished) => return Ok(finished),
                 Ending::HasEmptyInput(found) => {
                     self.record.retry(&"an input of one of its joins is empty");
-                    smaller = Some(found);
+                    smaller = Some(*found);
                 }
                 Ending::Misestimated(revised) => {
                     self.record.retry(&"its true sizes make another plan far cheaper");
