@@ -366,3 +366,24 @@ pub fn default_width(ty: Type) -> f64 {
         layout => layout.width().unwrap_or(20) as f64,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frequent_values_that_hold_nearly_all_rows_are_kept_even_if_some_rare_ones_are_missing() {
+        let frequent = (1..=6).map(|value| (Value::Int(value), 0.1665)).collect();
+        let statistics = ColumnStatistics {
+            null_fraction: 0.0,
+            distinct: 7.0,
+            min: Value::Int(1),
+            max: Value::Int(7),
+            width: 4.0,
+            frequent,
+            clustering: 0.0,
+        };
+        let profile = ColumnProfile::stored(&statistics, Type::Int4, Origin::new(ColumnId(0), 1e6));
+        assert_eq!(profile.frequent.len(), 6);
+    }
+}
