@@ -59,6 +59,19 @@ pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T)
     positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
 }
 
+/// Starts to bring an entry into the cache. The position may be out of bounds.
+#[inline(always)]
+pub fn prefetch<T>(entries: &[T], position: usize) {
+    let entry = entries.as_ptr().wrapping_add(position);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(entry.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = entry;
+}
+
 fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UInt32Array) -> PrimitiveArray<T> {
     let values = look_up(array.values(), positions.values(), |value| value);
     PrimitiveArray::new(values.into(), take_nulls(array.nulls(), positions))
@@ -208,7 +221,9 @@ fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
         values = Some(recoded.share_values());
     }
     // SAFETY: the vocabulary's invariant.
-    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), &values?) })
+    Some(unsafe {
+        TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(nulls_of(runs), rows)), &values?)
+    })
 }
 
 fn join_values<T: ArrowPrimitiveType>(
@@ -218,7 +233,7 @@ fn join_values<T: ArrowPrimitiveType>(
 ) -> PrimitiveArray<T> {
     let mut values = Vec::with_capacity(rows);
     runs.iter().for_each(|(array, run)| values.extend_from_slice(&primitives(array).values()[run.clone()]));
-    PrimitiveArray::new(values.into(), join_nulls(runs, rows))
+    PrimitiveArray::new(values.into(), join_nulls(nulls_of(runs), rows))
 }
 
 fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Result<ArrayRef> {
@@ -239,14 +254,22 @@ fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Re
         bytes.extend_from_slice(&strings.value_data()[offsets[0] as usize..offsets[run.len()] as usize]);
     }
     // SAFETY: the offsets have moved with the bytes that they mark off.
-    Ok(unsafe { whole_strings::<T>(ends, bytes, join_nulls(runs, rows)) })
+    Ok(unsafe { whole_strings::<T>(ends, bytes, join_nulls(nulls_of(runs), rows)) })
 }
 
-fn join_nulls(runs: &[Run], rows: usize) -> Option<NullBuffer> {
-    runs.iter().find_map(|(array, _)| array.nulls())?;
+fn nulls_of<'a>(runs: &'a [Run]) -> impl Iterator<Item = (Option<&'a NullBuffer>, Range<usize>)> + Clone {
+    runs.iter().map(|(array, run)| (array.nulls(), run.clone()))
+}
+
+/// Which of the values in these runs, `rows` in all, are NULL.
+pub fn join_nulls<'a>(
+    runs: impl Iterator<Item = (Option<&'a NullBuffer>, Range<usize>)> + Clone,
+    rows: usize,
+) -> Option<NullBuffer> {
+    runs.clone().find_map(|(nulls, _)| nulls)?;
     let mut valid = BooleanBufferBuilder::new(rows);
-    for (array, run) in runs {
-        match array.nulls() {
+    for (nulls, run) in runs {
+        match nulls {
             Some(nulls) => {
                 valid.append_packed_range(nulls.offset() + run.start..nulls.offset() + run.end, nulls.validity());
             }

@@ -3,6 +3,7 @@
 mod aggregates;
 mod close;
 mod feedback;
+mod fetches;
 mod freight;
 mod joins;
 mod motions;
