@@ -43,6 +43,9 @@ bench/benchmarks/rule_gain.py replanning bench/workloads/reconciliation/misestim
 | `computed_hot_key` | 4.6 | 4.0 | 3.8 | 4.0 |
 | `hot_pair_of_keys` | 3.8 | 3.1 | 3.0 | 2.8 |
 
+The last cell of `join_of_a_filtered_join` is from a later and slower run, in which the cap alone took 7.3.
+Two of each of these queries, all at once, took 228, 174 and 172 s with neither, and 104, 84 and 92 s with both.
+
 Both were kept, since each does what the other cannot. The cap loses no work, so it wins where the surprise comes after a costly step, as
 in `having_keeps_most`. It also needs no coordinator to notice, and works for a statement that may not be run twice. Only replanning
 changes the order or the build side, finds hot keys, or helps where an estimate was too high. A hot key costs waiting more than processor time:
@@ -50,7 +53,20 @@ the two queries with one waited 0.53 s and 0.45 s instead of 0.88 and 0.82.
 
 ## What good plans pay
 
-With 40 clients, a deck of the reconciliation took 0.7%, 2.7% and 2.1% more processor time with both rules on.
+A query that is expected to be short is first looked at after 40 ms, by one call to one segment, and is neither sampled nor planned again
+until its nodes have output 4 million rows. A redistribution keeps at most 512 of its hashes. A cap costs two messages a site and a motion's
+memory at admission, so only joins with a doubtful build side and inputs of some size have one.
+
+Processor time with 40 clients and no writer, with both rules against without, in three alternating runs of 5 to 15 s:
+
+| Workload | Change | Its short queries alone |
+| --- | --- | --- |
+| `reconciliation`, 30 million | +0.7%, +2.7%, +2.1% (before short queries were spared) | +2.3%, +1.0%, +12% |
+| `kestrel`, 50 million, against the build before | +3.8%, +2.0%, -2.0% | +3.7%, -1.4%, -1.7% |
+| `scattered`, 50 million, against the build before | -4.7%, -26%, +3.8% | -8.2%, -28%, +13% |
+
+The VM's speed changed by a third during some of those runs, so they show that the cost is small but not that it is under 2%.
+No query of the three workloads was started again.
 
 ## Estimates
 
