@@ -32,6 +32,7 @@ impl Scan {
                     sample.files.push_back(QueuedFile {
                         position: queued.position,
                         blocks: Some([block].into()),
+                        best_rank: queued.best_rank,
                         rows,
                     });
                     sample.rows += rows;

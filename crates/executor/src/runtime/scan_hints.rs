@@ -23,7 +23,8 @@ impl Run {
         let Some(SortKey { expr: Expr::Column(key), descending, nulls_first }) = keys.first() else {
             return Ok(workers);
         };
-        let source = scanned(&sort.inputs[0], *key).filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning));
+        let source =
+            scanned(self, &sort.inputs[0], *key).filter(|_| self.local.context.rules.is_enabled(Rule::TopNPruning));
         let Some((scan, output)) = source.and_then(|(scan, output)| Some((self.opened_scan(scan)?, output))) else {
             return Ok(workers);
         };
@@ -70,21 +71,24 @@ impl Run {
 
 /// The scan from which a node has this column, and its position there. Without one of the scan's rows, the node must only
 /// lack the rows that have its value: it may not output others instead, nor miss an error.
-fn scanned(node: &Node, column: Column) -> Option<(&Node, usize)> {
+fn scanned<'a>(run: &Run, node: &'a Node, column: Column) -> Option<(&'a Node, usize)> {
     let is_harmless = |expr: &Expr| !expr.can_fail() && !expr.is_volatile();
     match &node.operator {
         Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
         Operator::Project(exprs) if exprs.iter().all(|(_, expr)| is_harmless(expr)) => {
             let made = exprs.iter().find(|(made, _)| made.id == column.id);
-            scanned(&node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
+            scanned(run, &node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
         }
-        Operator::Filter(predicate) if is_harmless(predicate) => scanned(&node.inputs[0], column),
+        Operator::Motion(_) if run.is_bypassed(node) => scanned(run, &node.inputs[0], column),
+        Operator::Filter(predicate) if is_harmless(predicate) => scanned(run, &node.inputs[0], column),
         Operator::Join(Join {
             kind: JoinKind::Inner | JoinKind::Left | JoinKind::LeftSemi | JoinKind::LeftAnti | JoinKind::Mark(_),
             keys,
             residual,
             ..
-        }) if keys.iter().map(|key| &key.probe).chain(residual).all(is_harmless) => scanned(&node.inputs[0], column),
+        }) if keys.iter().map(|key| &key.probe).chain(residual).all(is_harmless) => {
+            scanned(run, &node.inputs[0], column)
+        }
         _ => None,
     }
 }
