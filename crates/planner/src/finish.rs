@@ -22,7 +22,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     capped_broadcast::apply(&mut root, &mut finisher.trace, &mut finisher.motions, &mut finisher.nodes)?;
-    runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules(), environment.segments)?;
+    runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
     Ok((Plan { root, grid: finisher.grid, cost: finisher.cost }, finisher.trace))

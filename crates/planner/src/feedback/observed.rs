@@ -105,10 +105,11 @@ impl Walk<'_> {
         }
 
         let mut foreign_filters = inputs.iter().flat_map(|input| &input.foreign_filters).copied().collect_vec();
+        foreign_filters.retain(|id| node.operator.runtime_filters().iter().all(|own| own.id != *id));
         match &node.operator {
             Operator::Scan(scan) => foreign_filters.extend(scan.runtime_filters.iter().map(|(id, _)| *id)),
-            Operator::Join(join) => {
-                foreign_filters.retain(|id| join.runtime_filters.iter().all(|own| own.id != *id));
+            Operator::ApplyFilter { id, .. } => foreign_filters.push(*id),
+            Operator::Join(_) => {
                 node.inputs.iter().for_each(|input| self.find_hot_keys(input));
                 self.note_passed_cap(node);
             }
@@ -121,7 +122,7 @@ impl Walk<'_> {
         let has_ended = reported >= 1.0;
         let done = match flow {
             _ if has_ended || matches!(node.operator, Operator::Scan(_)) => reported,
-            Flow::HashJoin => inputs[0].done,
+            Flow::HashJoin | Flow::Prefilter => inputs[0].done,
             Flow::Spool(_) => inputs[1].done,
             Flow::Streaming if !inputs.is_empty() => inputs.iter().map(|it| it.done).sum::<f64>() / inputs.len() as f64,
             Flow::Breaker(BreakerKind::Window) => rows / inputs[0].rows.max(1.0),

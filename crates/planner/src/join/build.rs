@@ -6,13 +6,13 @@ use expr::Expr;
 use model::distribution::hash_values;
 use model::{MotionId, Result, Rule};
 use plan::logical::JoinKind;
-use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
+use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter};
 
 use super::graph::{Condition, Operand};
-use super::placement::{Placement, build_sides};
+use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
-use super::{is_within, members};
+use super::{is_within, members, transfer};
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
 use crate::locus::Sites;
@@ -38,7 +38,7 @@ pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Re
     let mut plain = Vec::new();
     let mut aggregated = Vec::new();
     for candidate in candidates.iter().map(|id| search.candidate(*id)) {
-        let path = path(planner, search, candidate)?;
+        let path = path(planner, search, candidate, true)?;
         match search.early_aggregation.filter(|_| candidate.is_aggregated) {
             Some(early_aggregation) => aggregated.push(planner.extend(path, &early_aggregation.final_keys())),
             None => plain.push(graph.projections.0.iter().fold(path, |path, exprs| planner.extend(path, exprs))),
@@ -58,13 +58,14 @@ fn split_of<'a>(search: &Search<'a>, inputs: [CandidateId; 2]) -> Split<'a> {
     Split::new(search.graph, left, right).expect("the search made this split before")
 }
 
-fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result<Path> {
+/// The source of a transfer has no transfers of its own, or the plan could double at each join.
+fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_transfer: bool) -> Result<Path> {
     Ok(match candidate.step {
         Step::Leaf(position) => search.graph.relations[candidate.set.trailing_zeros() as usize].paths[position].clone(),
         Step::EarlyAggregate { input, point, groups, completed_by } => {
             let early_aggregation = search.early_aggregation.expect("only an early aggregation makes this step");
             let (keys, computed) = early_aggregation.keys_at(search.graph, point);
-            let input = path(planner, search, search.candidate(input))?;
+            let input = path(planner, search, search.candidate(input), may_transfer)?;
             let input = planner.extend(input, &computed);
             let aggregates = early_aggregation.aggregates.clone();
             let width = search.entry(candidate.set).width;
@@ -88,9 +89,19 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let swaps = should_build_on_probe_side(planner, search, &split, inputs, build);
             let searched_build = build;
             let build = if swaps { 1 - build } else { build };
+            let placed = transfer::PlacedJoin { split: &split, placement: &placement, inputs, build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
-                let input = path(planner, search, search.candidate(inputs[side]))?;
+                let mut input = path(planner, search, search.candidate(inputs[side]), may_transfer)?;
+                let transfer = match needs_a_match(&split, side) {
+                    true if side == build => transfer::best(search, &placed),
+                    false if side == LEFT => transfer::for_anti_join(search, &placed),
+                    _ => None,
+                };
+                if let Some(transfer) = transfer.filter(|_| may_transfer) {
+                    let source = path(planner, search, transfer.source, false)?;
+                    input = transfer.apply(&split, side, input, source);
+                }
                 sides.push(Rc::new(moved(
                     planner,
                     input,
@@ -104,7 +115,11 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             sides.reverse();
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
-            let keys = search.placer.runtime_filters(&split, build, input_rows[build]);
+            let is_before_motion = placement.moves[1 - build] == Move::Redistribute
+                && (input_rows[1 - build] >= LARGE_MOTION_ROWS || search.placer.forces_filters())
+                && search.placer.is_enabled(Rule::IntermediateKeyFilter);
+            let site = if is_before_motion { FilterSite::BeforeMotion } else { FilterSite::Scan };
+            let keys = search.placer.runtime_filters(&split, build, input_rows[build], site);
             let join_choice = Some(JoinChoice {
                 tree: search.graph.id_of(search.graph.all()),
                 sets: split.sets,
@@ -117,9 +132,11 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
                 cap: broadcast_cap(planner, search, &split, &placement, build, &sides),
             });
             let bounds = search.placer.bounds(search.graph, &split, build, input_rows[build]);
-            let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
-                RuntimeFilter { id: RuntimeFilterId(0), basis, exchange: is_shared_out.then(MotionId::default) }
-            });
+            let filters = keys
+                .into_iter()
+                .map(|(keys, _)| FilterBasis::Keys(keys))
+                .chain(bounds)
+                .map(|basis| RuntimeFilter::new(basis, is_shared_out.then(MotionId::default)));
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
