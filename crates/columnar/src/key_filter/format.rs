@@ -16,6 +16,7 @@ model::formats! {
         5 => members: Members,
         6 => listed: Option<Vec<i64>>,
         #[advisory(V2)] 7 => spares_motion: bool,
+        #[advisory(V2)] 42 => listed_hashes: Option<Vec<i64>>,
     }
 
     custom Members {}

@@ -67,7 +67,8 @@ impl LargeFilterBuilder {
     }
 
     fn with(small: &KeyFilter, members: Members) -> Self {
-        Self(KeyFilter { members, listed: small.listed.clone(), ..*small })
+        // A saturated filter may have stopped listing its hashes.
+        Self(KeyFilter { members, listed: small.listed.clone(), listed_hashes: None, ..*small })
     }
 
     pub fn insert(&mut self, overflow: &[i64]) {

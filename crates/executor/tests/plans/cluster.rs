@@ -22,6 +22,7 @@ pub const ROOMY: Tuning = Tuning {
     motion_buffer_bytes: 1 << 20,
     file_rows: u32::MAX,
     reencode: None,
+    encodings: None,
     reports_observations: false,
 };
 pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1, ..ROOMY };
