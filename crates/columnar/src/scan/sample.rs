@@ -33,6 +33,7 @@ impl Scan {
                         position: queued.position,
                         blocks: Some([block].into()),
                         best_rank: queued.best_rank,
+                        is_probed: true,
                         rows,
                     });
                     sample.rows += rows;
