@@ -24,6 +24,7 @@ copy, and the cap gets the same without one. Keeping finished stages for the new
 
 ## What each is worth
 
+These figures are from before [large joins](large-joins.md) and [moving rows](moving-rows.md) were made cheaper.
 30 million ledger entries, 8 segments on one VM of 8 cores, each query alone. Processor seconds over all processes, medians of three.
 Differences under 15% are noise.
 

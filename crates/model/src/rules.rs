@@ -58,6 +58,8 @@ pub enum Rule {
     SumWithoutZeros,
     /// Computes several sums of one integer plus a constant from that integer's sum and count.
     SumOffsetFactoring,
+    /// Makes an ordered `array_agg` of only the first rows of each group, if only its first elements are used.
+    ArrayAggTopN,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
@@ -170,8 +172,17 @@ pub enum Rule {
     PartialRanking,
     /// Computes totals over whole window partitions by a grouping and a join.
     WindowToAggregate,
-    /// Cuts a huge window partition into pieces that the segments share, for running counts and sums.
-    ParallelPrefixSum,
+    /// Computes a window over one row for each group of peers, if those are few, and joins the results back on.
+    WindowOverPeerGroups,
+    /// Cuts a huge window partition into ranges of its order, which the segments share.
+    #[strum(to_string = "piecewise_window", serialize = "parallel_prefix_sum")]
+    PiecewiseWindow,
+    /// Reads a window's common partition keys apart from the rest, so that only their rows are sampled and cut.
+    CommonKeyWindowSplit,
+    /// Counts the rows with each value before a huge group's percentiles or mode are found.
+    WeightedPercentiles,
+    /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
+    PercentileCoarsening,
 
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
@@ -226,6 +237,8 @@ pub enum Rule {
     RadixSort,
     /// Sorts mostly distinct strings by their first bytes, before it ranks any.
     StringPrefixSort,
+    /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
+    HashedWindowPartitions,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

@@ -223,7 +223,10 @@ impl Planner<'_> {
             Operator::Motion(_) => (0.0, 5.0 * input + 2.5 * output),
             // A top-N keeps a row until later ones displace it.
             Operator::Sort { limit: Some(_), .. } => (input.min(4.0 * output), 0.0),
-            Operator::Sort { .. } | Operator::Window(_) => (input, 0.0),
+            Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::RangePartition(_)
+            | Operator::PiecewiseWindow(_) => (input, 0.0),
             Operator::Join(_) if below.position == 1 => (input, output),
             Operator::Join(_) | Operator::Filter(_) | Operator::PartitionTopN(_) | Operator::Series { .. } => {
                 (0.0, output)
@@ -403,6 +406,8 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
         | Operator::Join(_)
         | Operator::Prefilter(_)
         | Operator::Window(_)
+        | Operator::RangePartition(_)
+        | Operator::PiecewiseWindow(_)
         | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }

@@ -1,4 +1,4 @@
-//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::running)
+//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::ranges)
 //! or needs only its [totals](super::totals).
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
@@ -26,19 +26,31 @@ const LEAST_TOP_N_ROWS: f64 = 10_000.0;
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
     pub(super) fn window(&mut self, input: Logical, window: Window, filter: &Expr) -> Result<Choices> {
-        if last_wanted_rank(&window, filter).is_none()
-            && let Some(choices) = self.window_in_pieces(&input, &window)?
-        {
-            return Ok(choices);
-        }
         let outputs = input.outputs();
         let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;
-        if self.suits_totals(&window, &choices.profile) && self.rules().try_fire(Rule::WindowToAggregate) {
+        if let Some(rule) = self.totals_rule(&window, &choices.profile) {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
-            return self.window_by_totals(input, window);
+            return self.window_by_totals(input, window, rule);
         }
-        let Choices { mut profile, paths } = choices;
+        let last_rank = last_wanted_rank(&window, filter);
+        if let (None, Some(input)) = (last_rank, repeatable)
+            && let Some(split) = self.window_by_common_keys(input, &window, &choices)?
+        {
+            return Ok(split);
+        }
+        Ok(self.place_window(choices, &window, last_rank, last_rank.is_none()))
+    }
+
+    /// Rows ranked after `last_rank` may be left out. Huge partitions are cut only if `may_cut`.
+    pub(super) fn place_window(
+        &mut self,
+        input: Choices,
+        window: &Window,
+        last_rank: Option<i64>,
+        may_cut: bool,
+    ) -> Choices {
+        let Choices { mut profile, paths } = input;
         let width = profile.width();
         let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();
         let terms = keys.iter().map(|key| self.terms.of(key)).collect_vec();
@@ -50,15 +62,20 @@ impl Planner<'_> {
 
         let mut placed = Vec::new();
         let mut apart = Vec::new();
-        for path in paths.into_iter().map(|path| self.pin(self.fit_to_evaluate(path, window.exprs()))) {
+        let mut computed = Vec::new();
+        for path in paths {
+            let path = self.pin(self.fit_to_evaluate(path, window.exprs()));
+            if may_cut && let Some(piecewise) = self.piecewise_window(&path, window, largest_share, width) {
+                computed.push(piecewise);
+                continue;
+            }
             let serves = path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread);
             if serves { placed.push(path) } else { apart.push(path) }
         }
-        let last_rank = last_wanted_rank(&window, filter);
         let wanted = partitions * last_rank.unwrap_or(i64::MAX) as f64;
         // A scan in the order of the partitions is ranked a range at a time, if the window reads it directly.
         let is_clustered = key_profiles.iter().any(|key| key.clustering > 0.5);
-        let partition_top_n = |planner: &Self, path: Path, rows: f64| match partition_top_n_for(&window, last_rank) {
+        let partition_top_n = |planner: &Self, path: Path, rows: f64| match partition_top_n_for(window, last_rank) {
             Some(list) if !(is_clustered && matches!(path.operator, Operator::Scan(_))) => {
                 planner.partition_top_n(path, list, rows, width)
             }
@@ -68,13 +85,7 @@ impl Planner<'_> {
             && self.rules().is_enabled(Rule::PartialRanking)
         {
             let rows = (wanted * self.cluster.segments).min(cheapest.rows);
-            apart.push(self.first_ranks(
-                partition_top_n(self, cheapest.clone(), rows),
-                &window,
-                last_rank,
-                rows,
-                width,
-            ));
+            apart.push(self.first_ranks(partition_top_n(self, cheapest.clone(), rows), window, last_rank, rows, width));
         }
         for path in apart {
             if hash_keys.is_empty() || !is_forced {
@@ -84,14 +95,13 @@ impl Planner<'_> {
                 placed.push(self.redistribute(path, hash_keys.clone(), HotKeys::None, width));
             }
         }
-        let computed = placed.into_iter().map(|path| {
+        computed.extend(placed.into_iter().map(|path| {
             let rows = path.rows;
             let share = self.cluster.share(path.locus.sites).max(largest_share);
             let path = partition_top_n(self, path, wanted);
             let cost = cost::sort(Volume { rows: path.rows * share, width });
             path.then(Operator::Window(window.clone()), rows, cost)
-        });
-        let computed = computed.collect();
+        }));
         for (column, call) in &window.calls {
             if is_rank(&call.function) {
                 profile.add_ordinal(*column, profile.rows / partitions);
@@ -101,7 +111,7 @@ impl Planner<'_> {
                 profile.add_unknown([*column]);
             }
         }
-        Ok(Choices::new(profile, computed))
+        Choices::new(profile, computed)
     }
 
     /// Puts a partition top-N on top, if there are enough rows to be worth it and more than the `wanted` that it will
