@@ -41,6 +41,8 @@ const LEAST_GAIN: f64 = 1.5;
 const MOST_RESTARTS: usize = 3;
 /// Planning again may take about this fraction of the processor time that is at stake.
 const PLANNING_BUDGET: f64 = 0.02;
+/// A trial run is neither probed nor watched, so it might never end.
+const LONGEST_TRIAL: Duration = Duration::from_secs(5);
 
 /// What the attempts at a query have shown, and what was changed because of it.
 #[derive(Default)]
@@ -172,7 +174,8 @@ impl Dispatch {
         let tuning = Tuning { reports_observations: true, ..self.tuning };
         let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, false) };
         let began = Instant::now();
-        let finished = attempt.run(running.planned.clone(), None).await.ok()?;
+        let finished =
+            tokio::time::timeout(LONGEST_TRIAL, attempt.run(running.planned.clone(), None)).await.ok()?.ok()?;
         let observations: Observations =
             finished.reports.into_iter().map(|(site, report)| (site, report.observations)).collect();
         let findings = planner::findings(&running.planned, &history.feedback, &observations, Sensitivity::HIGHEST);

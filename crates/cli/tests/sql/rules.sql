@@ -237,7 +237,7 @@ SET ledgerline.broadcast = off;
 SELECT max(x.id + y.id) FROM fact x FULL JOIN fact y ON x.hot = y.k;
 SET ledgerline.exaggeration = 18;
 -- fires: capped_broadcast
-SELECT count(*), count(name), max(v) FROM fact LEFT JOIN dim ON d = low;
+SELECT count(*), count(low), max(d + low) FROM fact LEFT JOIN dim ON d = low;
 SET ledgerline.exaggeration = 18;
 -- does not fire: capped_broadcast
 SELECT fact.id, count(DISTINCT name) FROM fact LEFT JOIN dim ON d = low GROUP BY 1;
