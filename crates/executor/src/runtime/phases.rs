@@ -27,7 +27,7 @@
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
 //! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it. All sites then
 //!   have the same filter, so all or none go on to enlarge it, by the same tree.
-//! - So are the reports of a [`crate::operator::Collective`], once a segment has filled it.
+//! - The reports of a [`crate::operator::Collective`] are united in the same way, once a segment has filled it.
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
 //! - So is the news that a broadcast stayed within its cap. All sites then bypass the same standby motion.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
