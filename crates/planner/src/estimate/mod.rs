@@ -13,11 +13,15 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning};
+use itertools::Itertools;
 use model::statistics::ColumnStatistics;
 use model::vocabulary::MOST_WORDS;
 use model::{Interval, Layout, Type, Value};
 
 use crate::scalar::widened_column;
+
+/// How many of two columns' frequent values are compared to estimate their join.
+const COMPARED_VALUES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -81,7 +85,9 @@ impl ColumnProfile {
     pub fn stored(statistics: &ColumnStatistics, ty: Type, origin: Origin) -> Self {
         let distinct = statistics.distinct.min(origin.rows).max(1.0);
         // In a sample of evenly spread values, some are commonest by chance.
-        let is_complete = statistics.frequent.len() as f64 >= 0.9 * distinct;
+        let listed: f64 = statistics.frequent.iter().map(|(_, share)| share).sum();
+        let is_complete =
+            statistics.frequent.len() as f64 >= 0.9 * distinct || listed + statistics.null_fraction >= 0.9;
         let frequent = statistics.frequent.iter().filter(|(_, share)| is_complete || *share > 2.0 / distinct);
         Self {
             distinct,
@@ -104,6 +110,13 @@ impl ColumnProfile {
     pub fn joint_domain(&self, other: &ColumnProfile) -> f64 {
         let (smaller, larger) = if self.domain < other.domain { (self, other) } else { (other, self) };
         if larger.distinct < smaller.domain { smaller.domain } else { larger.domain }
+    }
+
+    /// The fraction of the pairs of this column's rows and `other`'s in which both have the same one of their commonest values.
+    pub fn frequent_matches(&self, other: &ColumnProfile) -> f64 {
+        let pairs =
+            self.frequent.iter().take(COMPARED_VALUES).cartesian_product(other.frequent.iter().take(COMPARED_VALUES));
+        pairs.filter(|(own, theirs)| own.0 == theirs.0).map(|(own, theirs)| own.1 * theirs.1).sum()
     }
 
     /// The values, NULL among them, that each hold more than this fraction of the rows.
@@ -210,6 +223,8 @@ impl Profile {
             Expr::Case { branches, otherwise } => {
                 Some(branches.iter().map(|(_, then)| then).chain([&**otherwise]).map(|arm| self.of(arm).distinct).sum())
             }
+            // Its arguments usually stand for the same thing, as the two keys of a full join do.
+            Expr::Coalesce(args) => args.iter().map(|arg| self.of(arg).domain).reduce(f64::max),
             Expr::Call { args, ty, .. } => match (expr.meaning()?, args.as_slice()) {
                 (Meaning::Remainder, [_, Expr::Literal(Value::Int(modulus), _)]) if ty.is_integer() => {
                     Some(modulus.abs() as f64)
@@ -260,6 +275,16 @@ impl Profile {
             column.origin.rows = surviving(column.origin.rows, self.rows, rows);
         }
         self.rows = rows;
+    }
+
+    /// Replaces the estimate of the number of rows. If it was too low, so were the numbers of values that it limited.
+    pub fn correct(&mut self, rows: f64) {
+        let growth = (rows / self.rows).max(1.0);
+        for column in self.columns.values_mut() {
+            column.distinct = (column.distinct * growth).min(column.domain).max(column.distinct);
+            column.origin.rows = (column.origin.rows * growth).min(column.origin.stored_rows).max(column.origin.rows);
+        }
+        self.resize(rows);
     }
 
     /// The result of grouping by these keys, without the aggregates.
@@ -339,5 +364,26 @@ pub fn default_width(ty: Type) -> f64 {
     match ty.layout() {
         Layout::Bool => 1.0,
         layout => layout.width().unwrap_or(20) as f64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frequent_values_that_hold_nearly_all_rows_are_kept_even_if_some_rare_ones_are_missing() {
+        let frequent = (1..=6).map(|value| (Value::Int(value), 0.1665)).collect();
+        let statistics = ColumnStatistics {
+            null_fraction: 0.0,
+            distinct: 7.0,
+            min: Value::Int(1),
+            max: Value::Int(7),
+            width: 4.0,
+            frequent,
+            clustering: 0.0,
+        };
+        let profile = ColumnProfile::stored(&statistics, Type::Int4, Origin::new(ColumnId(0), 1e6));
+        assert_eq!(profile.frequent.len(), 6);
     }
 }

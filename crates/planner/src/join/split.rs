@@ -6,6 +6,7 @@ use plan::logical::JoinKind;
 use super::graph::{Condition, Graph, Operand};
 use super::{Set, is_within};
 use crate::estimate::{combinations, surviving};
+use crate::feedback::HotValues;
 
 /// Distinct counts are too rough to show that an anti join keeps less than this.
 const LEAST_UNMATCHED: f64 = 0.05;
@@ -30,6 +31,7 @@ pub struct Key<'a> {
     pub operands: [&'a Operand; 2],
     pub nulls_equal: bool,
     class: Option<usize>,
+    frequent_matches: f64,
 }
 
 impl Key<'_> {
@@ -54,6 +56,15 @@ pub struct Size {
     pub rows: f64,
     /// The fraction of the left rows that have a match.
     pub matched: f64,
+}
+
+/// How unevenly the values of some keys are spread over one side's rows.
+#[derive(Clone, Copy)]
+pub struct Skew {
+    /// The number of hot values, and the fraction of the rows that they hold together.
+    pub hot_values: f64,
+    pub hot_share: f64,
+    pub largest_share: f64,
 }
 
 impl<'a> Split<'a> {
@@ -92,11 +103,35 @@ impl<'a> Split<'a> {
         let [a, b] = &equality.operands;
         let fits = |operands: &[&Operand; 2]| (0..2).all(|side| is_within(operands[side].relations, self.sets[side]));
         let operands = [[a, b], [b, a]].into_iter().find(fits)?;
-        Some(Key { operands, nulls_equal: equality.nulls_equal, class: equality.class })
+        Some(Key {
+            operands,
+            nulls_equal: equality.nulls_equal,
+            class: equality.class,
+            frequent_matches: equality.frequent_matches,
+        })
     }
 
     pub fn keys(&self) -> &[Key<'a>] {
         &self.equalities[..self.key_count]
+    }
+
+    /// Returns the hot values that an earlier attempt found when it redistributed `side` by the keys at these positions.
+    pub fn observed_hot_values(&self, keys: &[usize], side: usize) -> Option<&'a [(u64, f64)]> {
+        let operands = || keys.iter().map(|key| self.keys()[*key].operands[side]);
+        let is_match = |hot: &&HotValues| hot.keys.iter().eq(operands().map(|operand| &operand.expr));
+        Some(&operands().next()?.hot_values.iter().find(is_match)?.shares)
+    }
+
+    /// Statistics know the hot values of single columns only.
+    pub fn skew(&self, keys: &[usize], side: usize) -> Skew {
+        if let Some(observed) = self.observed_hot_values(keys, side) {
+            let shares = observed.iter().map(|(_, share)| *share);
+            let largest_share = shares.clone().fold(0.0, f64::max);
+            return Skew { hot_values: observed.len() as f64, hot_share: shares.sum(), largest_share };
+        }
+        let operand = |key: &usize| self.keys()[*key].operands[side];
+        let (hot_values, hot_share) = if let [key] = keys { operand(key).hot } else { (0.0, 0.0) };
+        Skew { hot_values, hot_share, largest_share: keys.iter().map(|key| operand(key).largest_share).product() }
     }
 
     pub fn residual_selectivity(&self) -> f64 {
@@ -155,5 +190,7 @@ fn link_selectivity(keys: &[Key]) -> f64 {
     let widest = profiles(LEFT).zip(profiles(RIGHT)).map(|(left, right)| left.joint_domain(right)).fold(1.0, f64::max);
     let comparable = keys.iter().filter(|key| !key.nulls_equal).flat_map(|key| key.operands);
     let not_null: f64 = comparable.map(|operand| 1.0 - operand.profile.null_fraction).product();
-    not_null / together(LEFT).min(together(RIGHT)).max(widest)
+    let if_even = not_null / together(LEFT).min(together(RIGHT)).max(widest);
+    // A value that is common on both sides can make more pairs than all the others together.
+    if let [key] = keys { if_even.max(key.frequent_matches) } else { if_even }
 }

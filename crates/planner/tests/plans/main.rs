@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod close;
+mod feedback;
 mod fetches;
 mod freight;
 mod joins;
