@@ -55,7 +55,8 @@ no difference beyond the noise of about 10%, apart from one mistake, which is de
 With 40 clients and no writer, one run of 4 decks gave 22,800 queries an hour with those rules, and 30,200 once text was costed by its length. The 95th
 percentile of the short queries was 6.4 and 4.7 seconds. That is all `search_recent_notes`, which takes half a processor second and so waits among
 the long queries; every other short query was under 1.2 seconds. Forty clients that sorted, joined, windowed and paged whole wide rows
-had no failure, and no segment passed 202 MiB, so the failure for memory that was once seen on another wide table was not reproduced.
+had no failure, and no segment passed 202 MiB, so the failure for memory that was once seen on another wide table was not reproduced. A later run, with a writer and with other work on text and windows, gave 38,600
+queries an hour, no failure, and the same 4.7 seconds.
 
 ## Wrong guesses
 
