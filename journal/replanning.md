@@ -47,6 +47,9 @@ bench/benchmarks/rule_gain.py replanning bench/workloads/reconciliation/misestim
 The last cell of `join_of_a_filtered_join` is from a later and slower run, in which the cap alone took 7.3.
 Two of each of these queries, all at once, took 228, 174 and 172 s with neither, and 104, 84 and 92 s with both.
 
+After those two changes, neither and both took 15.3 and 3.9, 8.7 and 2.9, 4.0 and 1.4, 25.0 and 9.4, 3.2 and 2.2, 1.2 and 0.7, in the table's order.
+The last three queries then took the same processor time either way.
+
 Both were kept, since each does what the other cannot. The cap loses no work, so it wins where the surprise comes after a costly step, as
 in `having_keeps_most`. It also needs no coordinator to notice, and works for a statement that may not be run twice. Only replanning
 changes the order or the build side, finds hot keys, or helps where an estimate was too high. A hot key costs waiting more than processor time:
