@@ -62,7 +62,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 fn commit(store: &Arc<Store>, sequence: u64, write: impl FnOnce(&Arc<Statement>)) {
     let txn = TxnId { term: Term(1), sequence };
-    let own = Some(OwnWrites { txn, current: StatementNumber(0), earlier: Default::default() });
+    let own = Some(OwnWrites { txn, current: StatementNumber(0), earlier: Default::default(), is_mirrored: false });
     let snapshot = store.applied();
     let stamp = SegmentStamp { term: Term(1), epoch: Epoch(1), snapshot, last_commit: snapshot, own };
     let statement = Statement::begin(store, stamp).unwrap();

@@ -145,7 +145,7 @@ impl Leader {
         thorough: bool,
     ) -> Result<Option<SegmentId>> {
         let route = self.route_for(txn, segment).await?;
-        let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
+        let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new(), is_mirrored: false };
         let call =
             Compact { table: table.clone(), storage, stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
         tokio::select! {

@@ -20,7 +20,7 @@ pub use self::parquet::ParquetReader;
 pub use folder::{Listed, LoadFolder, no_load_folder};
 pub use parser::Parser;
 pub use piece::{Piece, Rejection};
-pub use sharing::{HostFiles, Sharing, share_out};
+pub use sharing::{HostFiles, Sharing, divide_into_rounds, share_out};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
 

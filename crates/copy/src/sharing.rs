@@ -7,7 +7,7 @@
 //! configuration, there is no result.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
@@ -63,6 +63,33 @@ fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_par
         LoadFile { version: version.clone(), host, readers }
     };
     files.iter().map(assign).collect()
+}
+
+/// Divides the result of [`share_out`] into rounds of at least about `round_bytes`, keeping each host's files in order.
+///
+/// A round also gives every reader a file while there are any, so that large files are still read side by side.
+pub fn divide_into_rounds(files: Vec<LoadFile>, round_bytes: u64) -> Vec<Vec<LoadFile>> {
+    let folders: Vec<_> = files.chunk_by(|a, b| a.host == b.host).collect();
+    let share = round_bytes / folders.len().max(1) as u64;
+    let mut rounds = Vec::<Vec<LoadFile>>::new();
+    for mut rest in folders {
+        let mut round = 0;
+        while !rest.is_empty() {
+            let mut idle: BTreeSet<_> = rest.iter().flat_map(|file| &file.readers).collect();
+            let mut bytes = 0;
+            let fills_round = |file: &LoadFile| {
+                bytes += file.version.bytes;
+                file.readers.iter().for_each(|reader| _ = idle.remove(reader));
+                bytes >= share && idle.is_empty()
+            };
+            let (taken, later) = rest.split_at(rest.iter().position(fills_round).map_or(rest.len(), |last| last + 1));
+            rounds.resize_with(rounds.len().max(round + 1), Vec::new);
+            rounds[round].extend_from_slice(taken);
+            rest = later;
+            round += 1;
+        }
+    }
+    rounds
 }
 
 fn check_all_alike(hosts: &[HostFiles]) -> Result<()> {
@@ -136,6 +163,17 @@ mod tests {
         let share = |is_parquet| share_out(vec![host(0, &files), host(1, &files)], Sharing::OneFolder, is_parquet);
         assert_eq!(readers(share(true).unwrap()), ["part-1 [0]", "part-2 [1]", "part-10 [2, 3, 0, 1]"]);
         assert_eq!(readers(share(false).unwrap()), ["part-1 [0]", "part-2 [0]", "part-10 [0]"]);
+    }
+
+    #[test]
+    fn a_round_takes_files_from_every_host_and_for_every_reader() {
+        let rounds = |hosts, is_parquet, round_bytes| {
+            let files = share_out(hosts, Sharing::FolderOnEachHost, is_parquet).unwrap();
+            divide_into_rounds(files, round_bytes).into_iter().map(|round| readers(round).join(" ")).collect::<Vec<_>>()
+        };
+        let hosts = || vec![host(0, &[("a", 5), ("b", 5), ("c", 5)]), host(1, &[("d", 20), ("e", 5)])];
+        assert_eq!(rounds(hosts(), false, 20), ["a [0] b [0] d [2]", "c [0] e [2]"]);
+        assert_eq!(rounds(hosts(), true, 1), ["a [0] b [1] d [2] e [3]", "c [0]"]);
     }
 
     #[test]

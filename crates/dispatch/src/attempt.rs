@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::dispatcher::Dispatcher;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
-use crate::rows::{Delivery, Spool, deliver};
+use crate::rows::{Delivery, Fields, Rows, Spool, deliver};
 use crate::status::QueryRecord;
 
 /// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
@@ -65,6 +65,16 @@ pub struct Finished {
 }
 
 impl Finished {
+    /// The number of rows that a write without RETURNING changed, which is its only result.
+    pub async fn take_row_count(&mut self) -> Result<u64> {
+        let count = self.take_rows(Fields::new()).next(1).await?;
+        Ok(count.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64)
+    }
+
+    pub fn take_rows(&mut self, fields: Fields) -> Rows {
+        Rows::finished(fields, self.spool.take())
+    }
+
     /// The metrics of every node that a site has reported, however large the plan.
     pub fn actuals(&self) -> HashMap<NodeId, NodeActuals> {
         let mut actuals = HashMap::<_, NodeActuals>::new();

@@ -1,7 +1,7 @@
 //! COPY FROM files. The coordinator only asks the hosts what they have, and says who reads what.
 //!
-//! Invariant: it asks afresh for each attempt, so a load that is run again after a failover is shared out among the
-//! primaries as they are then. If a host with files of its own cannot be asked, the load is refused.
+//! Invariant: the files are listed once, and each is in one round of the load. An attempt at a round may give a file
+//! other readers, but never leaves it out. If a host with files of its own has no primary, the load is refused.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -10,12 +10,15 @@ use copy::{HostFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
-use model::{HostId, Result, SegmentId, SqlError, SqlState};
+use model::{HostId, Result, Retry, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile};
 use segment_api::ListFiles;
+use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::query::{Dispatch, LONGEST_PAUSE, RETRY_FOR};
+use crate::status::QueryRecord;
 
 /// What the query loads, if it is a COPY FROM.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
@@ -34,16 +37,39 @@ pub(crate) fn check_reject_log(query: &Query, catalog: &Catalog, segments: u16) 
     Ok(())
 }
 
-/// The query with its files filled in, if it loads any. They go only to the `segments` for which it is being planned,
-/// though the cluster may have more by now.
-pub(crate) async fn look_up<'q>(
-    query: &'q Query,
-    dispatcher: &Dispatcher,
-    leader: &LeaderHandle,
-    segments: u16,
-) -> Result<Cow<'q, Query>> {
+impl Dispatch {
+    /// Lists the files of a COPY, and divides them into rounds of about `round_bytes`. It waits out a failover.
+    pub async fn rounds_of_files(&self, round_bytes: u64) -> Result<Vec<Vec<LoadFile>>> {
+        let leader = &self.view.leader;
+        let give_up_at = Instant::now() + RETRY_FOR;
+        loop {
+            match list(&self.query, &self.dispatcher, leader, leader.segments()).await {
+                Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
+                    tokio::select! {
+                        () = tokio::time::sleep(LONGEST_PAUSE) => {}
+                        () = leader.deposed() => return Err(error),
+                    }
+                }
+                files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
+            }
+        }
+    }
+
+    /// One round of a load, which reads `files` if it reads any. Each round after the first is a query of its own.
+    pub fn round(&self, is_first: bool, files: Vec<LoadFile>) -> Dispatch {
+        let mut round = self.clone();
+        fill_in(&mut round.query.root, &files);
+        if !is_first {
+            round.record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        }
+        round
+    }
+}
+
+/// The files go only to `segments`, though the cluster may have more by now.
+async fn list(query: &Query, dispatcher: &Dispatcher, leader: &LeaderHandle, segments: u16) -> Result<Vec<LoadFile>> {
     let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(query) else {
-        return Ok(Cow::Borrowed(query));
+        return Err(SqlError::internal("only a COPY from files has files to list"));
     };
     let sharing = if dispatcher.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
     let files =
@@ -53,6 +79,29 @@ pub(crate) async fn look_up<'q>(
             SqlState::UNDEFINED_FILE,
             format!("no file in the load folder matches \"{pattern}\""),
         ));
+    }
+    Ok(files)
+}
+
+/// The query with readers for its files that can see them now. A file that only one host has needs a primary there.
+pub(crate) async fn with_current_readers<'q>(
+    query: &'q Query,
+    leader: &LeaderHandle,
+    segments: u16,
+) -> Result<Cow<'q, Query>> {
+    let Some(CopyIn { origin: CopyOrigin::Files { files, .. }, .. }) = load_of(query) else {
+        return Ok(Cow::Borrowed(query));
+    };
+    let routes = try_join_all((0..segments).map(|segment| leader.route(SegmentId(segment)))).await?;
+    let mut files = files.clone();
+    for file in &mut files {
+        let Some(host) = file.host else { continue };
+        let is_there = |segment: &SegmentId| routes.get(usize::from(segment.0)).is_some_and(|it| it.host == host);
+        file.readers.retain(is_there);
+        if file.readers.is_empty() {
+            let reader = (0..segments).map(SegmentId).find(is_there);
+            file.readers.push(reader.ok_or_else(|| cannot_ask(&leader.config().host(host).name))?);
+        }
     }
     let mut query = query.clone();
     fill_in(&mut query.root, &files);

@@ -8,6 +8,7 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
+//! | `replay` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows` | carries the result to the client |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
@@ -24,6 +25,7 @@ mod query;
 mod read_view;
 mod registry;
 mod replanning;
+mod replay;
 mod rows;
 mod stage;
 mod statistics;

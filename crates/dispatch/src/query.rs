@@ -32,15 +32,17 @@ use crate::dispatcher::Dispatcher;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
+use crate::replay::Replay;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::status::QueryRecord;
 
 /// Failover is promised within a minute.
-const RETRY_FOR: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A query with all that it needs in order to run, apart from its session.
+#[derive(Clone)]
 pub struct Dispatch {
     pub dispatcher: Arc<Dispatcher>,
     pub view: ReadView,
@@ -116,16 +118,25 @@ impl Dispatch {
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
     ) -> Result<Finished> {
-        // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
-        // Nor does a failed attempt undo what `set_config` or `pg_cancel_backend` did.
-        let is_repeatable =
-            client_data.is_none() && self.view.work.statements.is_empty() && !self.query.root.has_effect();
+        // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it,
+        // unless both have been kept. Nor does a failed attempt undo what `set_config` or `pg_cancel_backend` did.
+        let is_repeatable = (self.view.is_mirrored || client_data.is_none() && self.view.work.statements.is_empty())
+            && !self.query.root.has_effect();
+        let mut replay = client_data.take_if(|_| is_repeatable).map(|live| Replay::new(live, &self.memory));
         let mut give_up_at = None;
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
         loop {
+            let is_memory_retry = memory_retry.is_some();
+            let attempt_on = |data| Box::pin(self.attempt(options, delivery, data, is_memory_retry));
+            let attempt = async {
+                match &mut replay {
+                    Some(replay) => replay.feed(|data| attempt_on(Some(data))).await,
+                    None => attempt_on(client_data.take()).await,
+                }
+            };
             let error = tokio::select! {
-                attempt = self.attempt(options, delivery, client_data.take(), memory_retry.is_some()) => match attempt {
+                attempt = attempt => match attempt {
                     Err(error) if error.retry == Retry::AfterInterruption => error,
                     Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
                     outcome => return outcome,
@@ -133,6 +144,7 @@ impl Dispatch {
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
             };
             if !is_repeatable
+                || replay.as_ref().is_some_and(|replay| !replay.is_complete())
                 || delivery.has_begun()
                 || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR)
             {
@@ -180,7 +192,7 @@ impl Dispatch {
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
         }
-        let query = copy_files::look_up(&self.query, &self.dispatcher, leader, segments).await?;
+        let query = copy_files::with_current_readers(&self.query, leader, segments).await?;
         self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
     }
 

@@ -42,6 +42,8 @@ pub struct ReadView {
     pub txn: Option<TxnId>,
     /// Counts the statement numbers that the transaction has used.
     pub statements: Arc<AtomicU32>,
+    /// Whether the mirrors follow the transaction's work, so that it outlasts a primary.
+    pub is_mirrored: bool,
 }
 
 impl ReadView {
@@ -65,6 +67,7 @@ impl ReadView {
 
     pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
         let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
-        self.snapshot.stamp(segment, route, self.txn.map(|txn| OwnWrites { txn, current, earlier }))
+        let own = self.txn.map(|txn| OwnWrites { txn, current, earlier, is_mirrored: self.is_mirrored });
+        self.snapshot.stamp(segment, route, own)
     }
 }

@@ -53,6 +53,11 @@ impl Spool {
         Self { account, memory: VecDeque::new(), held_bytes: 0, disk: None, rows_pushed: 0 }
     }
 
+    /// Moves the rows to a spool of their own.
+    pub(crate) fn take(&mut self) -> Spool {
+        std::mem::replace(self, Spool::new(self.account.clone()))
+    }
+
     pub fn rows_pushed(&self) -> u64 {
         self.rows_pushed
     }

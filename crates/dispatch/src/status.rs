@@ -185,7 +185,7 @@ impl QueryRecord {
         self.0.lock().clone()
     }
 
-    pub(crate) fn id(&self) -> QueryId {
+    pub fn id(&self) -> QueryId {
         self.0.lock().id
     }
 

@@ -56,7 +56,12 @@ crate::formats! {
         4 => own: Option<OwnWrites>,
     }
 
-    struct OwnWrites { 0 => txn: TxnId, 1 => current: StatementNumber, 2 => earlier: RoaringBitmap }
+    struct OwnWrites {
+        0 => txn: TxnId,
+        1 => current: StatementNumber,
+        2 => earlier: RoaringBitmap,
+        #[since(V2)] 63 => is_mirrored: bool,
+    }
 
     enum Type {
         0 => Unknown,

@@ -24,6 +24,8 @@ pub struct OwnWrites {
     /// The number under which the present statement writes. It does not see those writes itself.
     pub current: StatementNumber,
     /// Exactly the earlier statements that wrote here and were not rolled back. A primary that lacks one of
-    /// them has restarted since, and must fail the transaction; work of any other statement is ignored.
+    /// them must fail the transaction; work of any other statement is ignored.
     pub earlier: RoaringBitmap,
+    /// Whether the mirror is to have the transaction's work before the present statement ends, if that writes here.
+    pub is_mirrored: bool,
 }

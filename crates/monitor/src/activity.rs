@@ -50,6 +50,10 @@ pub struct CopyProgress {
     pub bytes: u64,
     /// The rows sent to the client. The segments count the rows that are loaded.
     pub rows: u64,
+    /// The rows that the finished rounds of a load have left out.
+    pub rejected: u64,
+    /// The size of all the files of a load.
+    pub total_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +101,7 @@ impl Activity {
     }
 
     pub fn begin_copy(&mut self, kind: CopyKind, table: Option<ObjectId>) {
-        self.copy = Some(CopyProgress { kind, table, bytes: 0, rows: 0 });
+        self.copy = Some(CopyProgress { kind, table, bytes: 0, rows: 0, rejected: 0, total_bytes: 0 });
     }
 
     pub fn add_copied(&mut self, rows: u64, bytes: u64) {

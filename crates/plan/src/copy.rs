@@ -48,7 +48,7 @@ impl CopyOptions {
 #[derive(Clone, Debug, PartialEq)]
 pub enum CopyOrigin {
     Client,
-    /// The files that `pattern` names in the hosts' load folders. They are looked up just before planning.
+    /// The files that `pattern` names in the hosts' load folders. `files` are those of one round of the load.
     Files {
         pattern: String,
         is_parquet: bool,

@@ -19,6 +19,7 @@ use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
+use crate::takeover::{TenureHistory, WorkPosition};
 use crate::{
     ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
 };
@@ -56,7 +57,11 @@ model::formats! {
         4 => mirror: Option<Member>,
         5 => mirrors_tenure: Option<Epoch>,
         6 => copies: Vec<Place>,
+        #[since(V2)] 63 => tenures: Option<TenureHistory>,
     }
+
+    newtype TenureHistory(Vec<(CommitNumber, Epoch)>)
+    struct WorkPosition { 0 => tenure: Epoch, 1 => change: u64 }
 
     call Heartbeat {
         0 => segment: SegmentId,

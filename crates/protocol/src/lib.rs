@@ -12,6 +12,7 @@
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Witnesses`] | the leader | whether the log is current, and when an older one would be noticed |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
+//! | [`WorkPosition`], [`TenureHistory`] | every copy of a segment | how a mirror follows and takes over an open transaction |
 //!
 //! `failure_detector` is the top layer: it reads the state and the messages, and no other module imports it.
 //!
@@ -28,6 +29,7 @@ mod outcomes;
 mod probes;
 mod replica;
 mod state;
+mod takeover;
 mod timing;
 mod witnesses;
 mod write_gate;
@@ -42,6 +44,7 @@ pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
+pub use takeover::{Label, Reception, TenureHistory, WorkPosition};
 pub use timing::HEARTBEAT;
 pub use witnesses::{WITNESS_PATIENCE, WitnessUpdate, Witnesses};
 pub use write_gate::WriteGate;

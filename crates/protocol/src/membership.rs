@@ -5,6 +5,8 @@
 
 use model::{CommitNumber, Epoch, HostId, Slot};
 
+use crate::TenureHistory;
+
 /// Where a copy of a segment runs. A host has at most one copy of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
@@ -38,6 +40,8 @@ pub struct Membership {
     pub mirrors_tenure: Option<Epoch>,
     /// Every copy that is kept, member or not. The first two are home: the primary's, then the mirror's.
     pub copies: Vec<Place>,
+    /// Kept from cluster version 2 on.
+    pub tenures: Option<TenureHistory>,
 }
 
 impl Membership {

@@ -8,7 +8,7 @@
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
-use crate::{Declined, Heartbeat, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
+use crate::{Declined, Heartbeat, Label, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
 
 /// A copy's data, as far as the protocol cares.
 pub trait CommitStore {
@@ -16,6 +16,8 @@ pub trait CommitStore {
     fn applied(&self) -> CommitNumber;
     /// `None` if it has applied nothing and has nothing prepared.
     fn watermark(&self) -> Option<Watermark>;
+    /// The label of a prepared transaction's write set.
+    fn label(&self, txn: TxnId) -> Label;
     /// Makes a prepared transaction the next link. Returns false, and does nothing, if it is not prepared here.
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool;
     /// Throws away whatever ended transactions have left that is not part of the chain.
@@ -60,7 +62,7 @@ impl Replica {
         self.membership.has(self.me)
     }
 
-    /// The epoch since which this process has been the primary, if it is. Unprepared work lasts only as long.
+    /// The epoch since which this process has been the primary, if it is.
     pub fn tenure(&self) -> Option<Epoch> {
         (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)
     }
@@ -96,7 +98,10 @@ impl Replica {
         let mut previous = heartbeat.after;
         for &(commit, txn) in &heartbeat.commits {
             if store.applied() == previous {
-                if !store.commit(commit, txn) {
+                // A write set that a later primary prepared again is as good as none: the copy needs a manifest.
+                let tenures = heartbeat.membership.tenures.as_ref();
+                let is_outdated = tenures.is_some_and(|tenures| !tenures.may_apply(store.label(txn), commit));
+                if is_outdated || !store.commit(commit, txn) {
                     break;
                 }
                 assert!(store.applied() >= commit, "a store that accepts a commit must have applied it");

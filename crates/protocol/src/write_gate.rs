@@ -1,6 +1,6 @@
 //! Keeps a planned switchover, in which a healthy primary gives its role back to the copy at home, from costing a write.
 //!
-//! Unprepared work lives in one primary's memory. The leader both routes writes and proposes switchovers, so it can
+//! Unprepared work may be in one primary's memory only. The leader both routes writes and proposes switchovers, so it can
 //! keep the two apart without asking anyone: a transaction enters a segment's gate before it looks up the primary, and
 //! stays inside until it ends. A switchover closes the gate, which it can do only while nobody is inside.
 //!
@@ -58,6 +58,11 @@ impl WriteGate {
         let writer = self.writers.entry(txn).or_insert(Writer { entered_at: now, segments: RoaringBitmap::new() });
         writer.segments.insert(segment.0.into());
         true
+    }
+
+    /// Whether a transaction that is still open has used the segment.
+    pub(crate) fn has_writers(&self, segment: SegmentId) -> bool {
+        self.writers.values().any(|writer| writer.segments.contains(segment.0.into()))
     }
 
     /// Called when a transaction has ended.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use model::{Epoch, SegmentId};
 use protocol::Member;
-use storage::{FileId, FileRecord, WriteSet};
+use storage::{FileId, FileRecord, WorkUpdate, WriteSet};
 
-use crate::mirroring::{Mirror, Mirrored, Offer};
+use crate::mirroring::{Mirror, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 
@@ -18,7 +18,10 @@ model::formats! {
         0 => FlushedBy(0 => member: Member),
         1 => Fetching { 0 => chunks_fetched: u64, 1 => is_receiving: bool },
         2 => NotTheMirror,
+        #[since(V2)] 63 => HasWork(0 => change: u64),
     }
+
+    #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 
     call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }

@@ -9,7 +9,7 @@
 //! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
 //! | `statements` | runs jobs, and describes tables |
 //! | `compaction` | rewrites small and hollow files |
-//! | `mirroring` | prepares a transaction on both members |
+//! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
@@ -47,7 +47,7 @@ use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 pub use storage::predates_first_release;
 pub use storage::{Identity, last_scrub, watermark_in};
 
-use crate::mirroring::{Mirror, Offer};
+use crate::mirroring::{Mirror, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -75,6 +75,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: Heartbeat| async move { server.follow(&call) });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
+    answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));

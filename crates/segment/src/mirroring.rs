@@ -1,12 +1,16 @@
-//! Prepares a transaction on both members.
+//! Prepares a transaction on both members, and keeps the mirror in step with its statements before that.
 //!
 //! The primary tells the mirror of each file as it is written, so a load is mostly mirrored by the time it commits.
 //! That is only a head start. What counts is the [`Mirror`] call, which names every file again, and so works as well
 //! with a mirror that was appointed a moment ago.
 //!
+//! A [`MirrorWork`] call gives the mirror each statement as it ends, so that it can take the transaction over. The
+//! mirror keeps those in memory, as the primary does, and no commit relies on them.
+//!
 //! Invariant: the primary never gives up on its mirror by itself. It reports the stall, and waits for a new epoch.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -14,10 +18,10 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, Lane};
-use model::{Epoch, Result, SegmentId, SqlState};
+use model::{Epoch, Result, SegmentId, SqlState, TxnId};
 use parking_lot::Mutex;
-use protocol::{Member, Preparation, Prepare, Vote};
-use storage::{FileRecord, WriteSet};
+use protocol::{Member, Membership, Preparation, Prepare, Readiness, Vote};
+use storage::{FileRecord, WorkUpdate, WriteSet};
 use tokio::time::{sleep, timeout};
 
 use crate::fetch::Urgency;
@@ -49,11 +53,27 @@ pub enum Mirrored {
         is_receiving: bool,
     },
     NotTheMirror,
+    /// The answer to [`MirrorWork`]: the number of the last change that it has.
+    HasWork(u64),
 }
 
 impl Call for Mirror {
     type Reply = Mirrored;
     const NAME: &'static str = "mirror";
+    const LANE: Lane = Lane::Log;
+    const CANCELLABLE: bool = true;
+}
+
+/// Asks the mirror of an epoch to fetch and keep some of an open transaction's work.
+pub struct MirrorWork {
+    pub(crate) segment: SegmentId,
+    pub(crate) epoch: Epoch,
+    pub(crate) update: WorkUpdate,
+}
+
+impl Call for MirrorWork {
+    type Reply = Mirrored;
+    const NAME: &'static str = "mirror_work";
     const LANE: Lane = Lane::Log;
     const CANCELLABLE: bool = true;
 }
@@ -95,6 +115,8 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
             let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
             timeout(FULL_DISK_PATIENCE, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
         }
+        // Whatever went wrong, the next primary may do better.
+        Err(_) if server.replica.borrow().membership().epoch != call.epoch => Ok(Vote::Superseded),
         outcome => outcome,
     }
 }
@@ -111,7 +133,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     server.store.accept(writes.clone())?;
 
     let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
-    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(server, mirror, &request)) };
+    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(server, mirror, call.epoch, &request)) };
     debug_assert!(
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"
@@ -120,23 +142,50 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     let mut changes = server.replica.subscribe();
     tokio::select! {
         flushed = both => {
-            let ((), other) = flushed?;
+            let ((), answer) = flushed?;
             preparation.flushed_by(replica.me());
-            preparation.flushed_by(other);
+            if let Mirrored::FlushedBy(other) = answer {
+                preparation.flushed_by(other);
+            }
         }
         _ = changes.wait_for(|replica| preparation.vote(replica).is_some()) => {}
     }
     Ok(preparation.vote(&server.replica.borrow()).unwrap_or(Vote::Superseded))
 }
 
-/// Tries until the mirror has flushed, or its disk is full.
-async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Result<Member> {
-    let lag = server.lags.begin(request.epoch);
-    let stall = server.stalls.begin(request.epoch);
+/// Returns when the mirror has all the work that a transaction has done so far.
+///
+/// It gives up if there is no mirror or the mirror's disk is full, and the next statement tries again. The transaction
+/// then depends on this process alone, and is lost with it.
+pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) {
+    let through = server.store.last_change(txn);
+    let mut changes = server.replica.subscribe();
+    while let Some(update) = server.store.work_update(tenure, txn, through) {
+        let Membership { epoch, mirror: Some(mirror), .. } = *changes.borrow_and_update().membership() else { return };
+        let request = MirrorWork { segment: server.segment, epoch, update };
+        tokio::select! {
+            answer = send_to_mirror(server, mirror, epoch, &request) => match answer {
+                Ok(Mirrored::HasWork(change)) => server.store.note_acknowledged(txn, change),
+                _ => return,
+            },
+            _ = changes.wait_for(|replica| replica.membership().epoch != epoch) => {}
+        }
+    }
+}
+
+/// Tries until the mirror has done what it was asked, or its disk is full.
+async fn send_to_mirror(
+    server: &Server,
+    mirror: Member,
+    epoch: Epoch,
+    request: &impl Call<Reply = Mirrored>,
+) -> Result<Mirrored> {
+    let lag = server.lags.begin(epoch);
+    let stall = server.stalls.begin(epoch);
     let mut last_progress = None;
     loop {
         match server.peers.call(mirror.place, request).await {
-            Ok(Mirrored::FlushedBy(process)) => return Ok(process),
+            Ok(done @ (Mirrored::FlushedBy(_) | Mirrored::HasWork(_))) => return Ok(done),
             Ok(Mirrored::Fetching { chunks_fetched, is_receiving }) => {
                 if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
                     last_progress = Some(chunks_fetched);
@@ -152,24 +201,53 @@ async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Re
     }
 }
 
-/// The mirror's side.
+/// The mirror's side of a prepare.
 pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
     check_segment(server.segment, call.segment)?;
     let Mirror { epoch, writes, .. } = call;
+    let me = match fetch_as_mirror(&server, writes.txn, epoch, writes.files().collect()).await? {
+        ControlFlow::Continue(me) => me,
+        ControlFlow::Break(answer) => return Ok(answer),
+    };
+    server.store.accept(writes)?;
+    server.store.flushed().await?;
+    Ok(Mirrored::FlushedBy(me))
+}
+
+/// The mirror's side of [`mirror_work`].
+pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirrored> {
+    check_segment(server.segment, call.segment)?;
+    let MirrorWork { epoch, update, .. } = call;
+    if let ControlFlow::Break(answer) = fetch_as_mirror(&server, update.txn, epoch, update.files().collect()).await? {
+        return Ok(answer);
+    }
+    // The epoch may have ended during the fetch. This lock keeps it from ending before the changes are applied.
+    let replica = server.replica.borrow();
+    if replica.may_mirror(update.txn, epoch, server.store.applied()) != Readiness::Ready {
+        return Ok(Mirrored::NotTheMirror);
+    }
+    server.store.follow_work(&update).map(Mirrored::HasWork)
+}
+
+/// Continues, as this process, once it is the mirror of `epoch` and has the files. Until then, gives the answer to send.
+async fn fetch_as_mirror(
+    server: &Server,
+    txn: TxnId,
+    epoch: Epoch,
+    files: Vec<&Arc<FileRecord>>,
+) -> Result<ControlFlow<Mirrored, Member>> {
     let ready = async {
-        let admitted = server.admit(|replica| replica.may_mirror(writes.txn, epoch, server.store.applied())).await;
-        let lacking = writes.files().filter(|file| admitted.is_some() && !server.store.files().has(file));
+        let admitted = server.admit(|replica| replica.may_mirror(txn, epoch, server.store.applied())).await;
+        let lacking = files.iter().filter(|file| admitted.is_some() && !server.store.files().has(file));
         let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file, Urgency::Commit)).collect();
         try_join_all(transfers).await.map(|_| admitted)
     };
     let Ok(admitted) = timeout(PROGRESS_EVERY, ready).await else {
         let is_receiving = server.peers.is_receiving(PROGRESS_EVERY);
-        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched(), is_receiving });
+        let chunks_fetched = server.fetcher.chunks_fetched();
+        return Ok(ControlFlow::Break(Mirrored::Fetching { chunks_fetched, is_receiving }));
     };
-    let Some(replica) = admitted? else { return Ok(Mirrored::NotTheMirror) };
-    server.store.accept(writes)?;
-    server.store.flushed().await?;
-    Ok(Mirrored::FlushedBy(replica.me()))
+    Ok(admitted?.map_or(ControlFlow::Break(Mirrored::NotTheMirror), |replica| ControlFlow::Continue(replica.me())))
 }
 
 /// Since when each prepare has seen no progress from the mirror.

@@ -51,7 +51,10 @@ async fn run_share(
     let report = executor.run(job, role).await?;
     let wrote = tables.statement.finish()?;
     if wrote {
-        compaction::bundle_if_crowded(server, broker, stamp).await?;
+        compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
+        if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
+            mirroring::mirror_work(server, stamp.epoch, own.txn).await;
+        }
     }
     Ok(JobReport { wrote, ..report })
 }

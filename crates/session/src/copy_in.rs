@@ -1,15 +1,29 @@
-//! COPY FROM STDIN. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
+//! COPY FROM, which runs in *rounds* so that a failover costs it only the round or two that were under way.
+//!
+//! To the segments each round is a statement of its own, which is mirrored when it ends and run again if it fails. A
+//! round of files is some of the files. A round of a client's stream is a stretch of it, which the coordinator keeps
+//! until the round has ended. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
+//!
+//! Invariant: each piece of the input is in exactly one round, and the transaction is told of no round until all of
+//! them have succeeded.
 
 use bytes::Bytes;
 use dispatch::{Delivery, Dispatch, Finished};
 use memory::Reservation;
-use model::{Batch, Result};
-use monitor::Handle;
-use plan::CopyOptions;
+use model::{Batch, QueryId, Result, SqlError};
+use monitor::{CopyProgress, Handle};
+use plan::logical::CopyIn;
+use plan::{CopyOptions, LoadFile};
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
-/// Two pieces' worth for the buffer that is being cut, which doubles; one waiting for the channel; and one in it.
-const PIECES_HELD: usize = 4;
+use crate::written::Written;
+
+/// Two pieces' worth for the buffer that is being cut, which doubles; one waiting for the channel; one in it; and two
+/// on their way from there into the plan.
+const PIECES_HELD: usize = 6;
+/// Files need not be kept, so their rounds can be this much longer than a stream's.
+const FILE_ROUND_FACTOR: u64 = 4;
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -19,55 +33,124 @@ pub trait CopySource: Send {
     fn next(&mut self) -> impl Future<Output = Result<Option<Bytes>>> + Send;
 }
 
-pub(crate) async fn load(
-    dispatch: &Dispatch,
-    options: &CopyOptions,
-    columns: usize,
-    client: &mut impl CopySource,
-    session: &Handle,
-) -> Result<Finished> {
-    client.begin(options, columns).await?;
-    let mut splitter = copy::Splitter::new(options);
-    let mut memory = dispatch.memory.reservation();
-    // The load is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
-    let mut first = None;
-    while first.is_none() {
-        match client.next().await? {
-            Some(bytes) => first = split(&mut splitter, &bytes, &mut memory, session)?,
-            None => break,
-        }
-    }
-    let (pieces, receiver) = mpsc::channel(1);
-    // Closing the channel tells the plan that the data is complete, so it must outlive any error here.
-    let mut pieces = Some(pieces);
-    let feed = async {
-        let send = async |piece: Option<Batch>| {
-            if let (Some(piece), Some(pieces)) = (piece, &pieces) {
-                // If the plan has stopped listening, it has an error of its own to report.
-                let _ = pieces.send(Ok(piece)).await;
-            }
-        };
-        if first.is_some() {
-            send(first).await;
-            while let Some(bytes) = client.next().await? {
-                send(split(&mut splitter, &bytes, &mut memory, session)?).await;
-            }
-        }
-        send(splitter.finish()?).await;
-        pieces = None;
-        Ok(())
-    };
-    Ok(tokio::try_join!(dispatch.run(&Delivery::Keep, Some(receiver)), feed)?.0)
+pub(crate) struct Load<'a> {
+    pub dispatch: &'a Dispatch,
+    pub copy: &'a CopyIn,
+    pub session: &'a Handle,
+    /// How much of a client's stream makes a round.
+    pub round_bytes: u64,
 }
 
-fn split(
-    splitter: &mut copy::Splitter,
-    bytes: &[u8],
-    memory: &mut Reservation,
-    session: &Handle,
-) -> Result<Option<Batch>> {
-    session.activity().add_copied(0, bytes.len() as u64);
-    let needed = (PIECES_HELD * (splitter.pending_bytes() + bytes.len())).next_multiple_of(copy::PIECE_BYTES);
-    memory.require(memory.size().max(needed))?;
-    splitter.push(bytes)
+/// A round that has been started.
+struct Round {
+    query: QueryId,
+    task: AbortOnDropHandle<Result<Finished>>,
+}
+
+impl Load<'_> {
+    pub async fn read_files(&self) -> Result<Written> {
+        let rounds = self.dispatch.rounds_of_files(self.round_bytes.saturating_mul(FILE_ROUND_FACTOR)).await?;
+        let bytes_of = |files: &Vec<LoadFile>| files.iter().map(|file| file.version.bytes).sum::<u64>();
+        self.show_progress(|progress| progress.total_bytes = rounds.iter().map(bytes_of).sum());
+        let mut written = Written::default();
+        let mut bytes_read = 0;
+        for (position, files) in rounds.into_iter().enumerate() {
+            self.show_progress(|progress| progress.bytes = bytes_read);
+            bytes_read += bytes_of(&files);
+            let dispatch = self.dispatch.round(position == 0, files);
+            self.finish(Round::start(dispatch, None), &mut written).await?;
+        }
+        Ok(written)
+    }
+
+    /// A round begins as soon as the last has all of its data, so the client does not wait while that one is mirrored.
+    pub async fn read_client(&self, client: &mut impl CopySource) -> Result<Written> {
+        client.begin(&self.copy.options, self.copy.columns.len()).await?;
+        // One round is being waited for, and one is in this channel.
+        let (started, mut rounds) = mpsc::channel(1);
+        let finish_all = async {
+            let mut written = Written::default();
+            while let Some(round) = rounds.recv().await {
+                self.finish(round, &mut written).await?;
+            }
+            Ok(written)
+        };
+        Ok(tokio::try_join!(finish_all, self.start_rounds(client, started))?.0)
+    }
+
+    /// If this fails, a round may take the data that it has for complete. That round is never recorded.
+    async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
+        let splitter = Some(copy::Splitter::new(&self.copy.options));
+        let mut pieces = Pieces { client, splitter, memory: self.dispatch.memory.reservation(), session: self.session };
+        // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
+        let mut next = pieces.next().await?;
+        let mut is_first = true;
+        while is_first || next.is_some() {
+            let slot = started.reserve().await.map_err(|_| SqlError::internal("a load outlived its rounds"))?;
+            let (sender, receiver) = mpsc::channel(1);
+            slot.send(Round::start(self.dispatch.round(is_first, Vec::new()), Some(receiver)));
+            is_first = false;
+            let mut bytes = 0;
+            while let Some(piece) = next.take_if(|_| bytes < self.round_bytes) {
+                bytes += copy::Piece::unpack(&piece, 0).bytes.len() as u64;
+                // If the round has stopped listening, it has an error of its own to report.
+                let _ = sender.send(Ok(piece)).await;
+                next = pieces.next().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish(&self, round: Round, written: &mut Written) -> Result<()> {
+        // Whoever watches adds the counters of the session's query to those of the rounds before it.
+        self.session.activity().query = Some(round.query);
+        self.show_progress(|progress| {
+            progress.rows = written.rows;
+            progress.rejected = written.rejected;
+        });
+        let outcome = round.task.await;
+        let mut finished = outcome.map_err(|error| SqlError::internal(format!("the load failed: {error}")))??;
+        let rows = finished.take_row_count().await?;
+        written.add(&finished, rows);
+        let Some(policy) = &self.copy.rejects else { return Ok(()) };
+        policy.limit.check(written.rejected, None).map_err(|reached| reached.detail(written.reject_summary()))
+    }
+
+    fn show_progress(&self, change: impl FnOnce(&mut CopyProgress)) {
+        if let Some(progress) = &mut self.session.activity().copy {
+            change(progress);
+        }
+    }
+}
+
+impl Round {
+    fn start(dispatch: Dispatch, client_data: Option<mpsc::Receiver<Result<Batch>>>) -> Round {
+        let query = dispatch.record.id();
+        let task = tokio::spawn(async move { dispatch.run(&Delivery::Keep, client_data).await });
+        Round { query, task: AbortOnDropHandle::new(task) }
+    }
+}
+
+/// A client's stream, cut at the ends of rows.
+struct Pieces<'a, C> {
+    client: &'a mut C,
+    /// `None` once the client has said that it is done.
+    splitter: Option<copy::Splitter>,
+    memory: Reservation,
+    session: &'a Handle,
+}
+
+impl<C: CopySource> Pieces<'_, C> {
+    async fn next(&mut self) -> Result<Option<Batch>> {
+        while let Some(splitter) = &mut self.splitter {
+            let Some(bytes) = self.client.next().await? else { break };
+            self.session.activity().add_copied(0, bytes.len() as u64);
+            let needed = (PIECES_HELD * (splitter.pending_bytes() + bytes.len())).next_multiple_of(copy::PIECE_BYTES);
+            self.memory.require(self.memory.size().max(needed))?;
+            if let Some(piece) = splitter.push(&bytes)? {
+                return Ok(Some(piece));
+            }
+        }
+        self.splitter.take().map_or(Ok(None), copy::Splitter::finish)
+    }
 }

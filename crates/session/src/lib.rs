@@ -27,6 +27,7 @@ mod system_views;
 mod temporary;
 mod transaction;
 mod warehouse;
+mod written;
 mod xact_id;
 
 pub use copy_in::CopySource;

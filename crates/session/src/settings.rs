@@ -118,6 +118,8 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
+    setting("ledgerline.load_round_bytes", "134217728", Kind::Integer(1, i32::MAX as i64)),
+    setting("ledgerline.mirror_statements", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "2097152", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
@@ -317,6 +319,16 @@ impl Settings {
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
         }
+    }
+
+    /// Whether a transaction's statements go to the mirrors as they end, so that it can outlast a primary.
+    pub(crate) fn mirrors_statements(&self) -> bool {
+        self.is_on("ledgerline.mirror_statements") && model::version::allows(model::version::FormatVersion::V2)
+    }
+
+    /// How much of a client's stream makes a round of a load, for each segment.
+    pub(crate) fn load_round_bytes(&self) -> u64 {
+        self.text("ledgerline.load_round_bytes").parse().expect("it was checked when set")
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {

@@ -10,11 +10,12 @@ use dispatch::{ReadView, Statistics, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
 use model::catalog::{CatalogChange, Relation, Table};
-use model::{ObjectId, Result, SegmentId, SqlError, SqlState, StatementNumber};
+use model::{ObjectId, Result, SqlError, SqlState};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::settings::Settings;
 use crate::temporary::drop_with_dependents;
+use crate::written::Written;
 
 pub(crate) struct Savepoint {
     pub name: String,
@@ -140,6 +141,7 @@ impl Transaction {
             work: self.work.clone(),
             txn,
             statements: self.statements.clone(),
+            is_mirrored: false,
         })
     }
 
@@ -178,17 +180,14 @@ impl Transaction {
         ))
     }
 
-    pub(crate) fn record_write(
-        &mut self,
-        statement: StatementNumber,
-        segments: &[SegmentId],
-        storages: Storages,
-        rows: u64,
-    ) {
-        if !segments.is_empty() {
+    /// Makes `written` part of the transaction, and notes that `rows` of those were in these storages.
+    pub(crate) fn record_write(&mut self, written: &Written, storages: Storages, rows: u64) {
+        if !written.statements.is_empty() {
             assert!(self.has_locked_or_written(), "rows were written by a transaction that the leader does not know");
             let work = Arc::make_mut(&mut self.work);
-            segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
+            for (statement, segments) in &written.statements {
+                segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
+            }
             *work.changed_rows.entry(storages).or_default() += rows;
         }
     }

@@ -8,12 +8,14 @@ use bytes::Bytes;
 use columnar::{FileSummary, SettledDeletes};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
+use protocol::WorkPosition;
 use roaring::RoaringBitmap;
 
 use crate::conflicts::Move;
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
 use crate::scrub::ScrubState;
+use crate::transaction::{Bundle, Change, WorkUpdate};
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord, WriteSet};
 
@@ -79,5 +81,15 @@ model::formats! {
         0 => txn: TxnId,
         1 => statements: RoaringBitmap,
         2 => tables: BTreeMap<StorageId, TableWrites>,
+        #[since(V2)] 63 => label: Option<Epoch>,
     }
+
+    struct WorkUpdate { 0 => txn: TxnId, 1 => after: WorkPosition, 2 => changes: Vec<(u64, Arc<Change>)> }
+
+    enum Change {
+        0 => Statement { 0 => number: u32, 1 => tables: Vec<(StorageId, TableWrites)> },
+        1 => Bundle(0 => bundle: Bundle),
+    }
+
+    struct Bundle { 0 => storage: StorageId, 1 => files: Vec<Arc<FileRecord>>, 2 => statements: Vec<(u32, u32)> }
 }

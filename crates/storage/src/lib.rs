@@ -40,4 +40,5 @@ pub use recovery::{Recovered, predates_first_release, watermark_in};
 pub use scrub::last_scrub;
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;
+pub use transaction::WorkUpdate;
 pub use write_set::{FileId, FileRecord, WriteSet};

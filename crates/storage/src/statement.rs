@@ -129,7 +129,7 @@ impl Statement {
             // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
             // statement instead of the commit, as they do in PostgreSQL.
             tables.iter().try_for_each(|(storage, writes)| conflicts::check(manifest, *storage, writes))?;
-            transaction.add(current, tables);
+            transaction.add(current, tables)?;
             Ok(true)
         })
     }

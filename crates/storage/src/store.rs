@@ -1,7 +1,8 @@
 //! A copy's state: the manifest, the prepared transactions and the unprepared work.
 //!
 //! The state changes in memory, under one lock that is never held across the disk, and the log follows. Unprepared work
-//! is in no log: it dies with the process, and its transaction is told so when it next names that work.
+//! is in no log: it dies with the process. If no mirror has taken it over, its transaction is told so when it next
+//! names that work.
 //!
 //! Invariant: a file is removed only if the manifest does not name it and its transaction was known to have ended at a
 //! moment when the manifest held every commit, so that nothing can name it later.
@@ -20,7 +21,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{CommitStore, LiveStorages, OpenTransactions, Watermark};
+use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -32,7 +33,7 @@ use crate::manifest::{Entry, Listing, Manifest};
 use crate::recovery::Found;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
-use crate::transaction::{Transaction, work_lost};
+use crate::transaction::{Transaction, WorkUpdate, work_lost};
 use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, quarantine};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
@@ -193,11 +194,11 @@ impl Store {
 
 /// Transactions.
 impl Store {
-    /// Work that was done under one tenure is never used under another, where its statements may have run again.
+    /// Only mirrored work outlasts a tenure, because only its write sets are labelled with the tenure that made them.
     pub fn set_tenure(&self, tenure: Option<Epoch>) {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.tenure, tenure) != tenure {
-            state.work.clear();
+            state.work.retain(|_, work| work.is_mirrored);
         }
     }
 
@@ -206,15 +207,22 @@ impl Store {
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
         let mut state = self.state.lock();
-        if let Some(prepared) = state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
-            return Ok(prepared.clone());
-        }
-        let mut tables = state.work.get(&txn).ok_or_else(work_lost)?.writes_of(statements, |_| true)?;
-        for (storage, writes) in &mut tables {
-            conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
-        }
-        let writes = Arc::new(WriteSet { txn, statements: statements.clone(), tables });
+        let tenure = state.tenure.ok_or_else(primary_changed)?;
+        let writes = match state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
+            Some(prepared) if prepared.label.is_none_or(|label| label == tenure) => return Ok(prepared.clone()),
+            // The new label lets it replace whatever another primary has left on the mirror.
+            Some(prepared) => WriteSet { label: Some(tenure), ..WriteSet::clone(prepared) },
+            None => {
+                let work = state.work.get(&txn).ok_or_else(work_lost)?;
+                let mut tables = work.writes_of(statements, |_| true)?;
+                for (storage, writes) in &mut tables {
+                    conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
+                }
+                WriteSet { txn, statements: statements.clone(), tables, label: work.is_mirrored.then_some(tenure) }
+            }
+        };
         writes.check_size()?;
+        let writes = Arc::new(writes);
         state.record_prepared(writes.clone());
         Ok(writes)
     }
@@ -226,10 +234,45 @@ impl Store {
             return Err(work_lost());
         }
         let mut state = self.state.lock();
-        if state.logged.prepared.get(&writes.txn).is_none_or(|prepared| prepared.statements != writes.statements) {
-            state.record_prepared(writes);
+        match state.logged.prepared.get(&writes.txn) {
+            // A call from a deposed primary may be late, and must not undo what its successor has had flushed.
+            Some(held) if held.label > writes.label => return Err(primary_changed()),
+            Some(held) if held.label == writes.label && held.statements == writes.statements => {}
+            _ => state.record_prepared(writes),
         }
         Ok(())
+    }
+
+    /// The number of the last change to a transaction's unprepared work.
+    pub fn last_change(&self, txn: TxnId) -> u64 {
+        self.state.lock().work.get(&txn).map_or(0, Transaction::last_change)
+    }
+
+    /// As the primary of `tenure`, returns the next changes to send to the mirror. There are none once it has
+    /// acknowledged the change `through`, or if the next is too large to send, as it would be to commit.
+    pub fn work_update(&self, tenure: Epoch, txn: TxnId, through: u64) -> Option<WorkUpdate> {
+        let state = self.state.lock();
+        let work = state.work.get(&txn).filter(|work| work.is_mirrored && work.acknowledged < through)?;
+        let mut update = (state.tenure == Some(tenure)).then(|| work.update(txn, tenure))?;
+        drop(state);
+        update.trim().then_some(update)
+    }
+
+    /// Notes the mirror's answer to a [`WorkUpdate`]. A new mirror's answer takes the count back.
+    pub fn note_acknowledged(&self, txn: TxnId, change: u64) {
+        self.state.lock().work.entry(txn).and_modify(|work| work.acknowledged = change);
+    }
+
+    /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.
+    pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
+        if !update.files().all(|file| self.files.has(file)) {
+            return Err(work_lost());
+        }
+        let mut state = self.state.lock();
+        if state.tenure.is_some() {
+            return Err(primary_changed());
+        }
+        Ok(state.work.entry(update.txn).or_default().follow(update))
     }
 
     /// Whether a transaction's unprepared work includes any file that is too large to be kept in the log.
@@ -260,10 +303,11 @@ impl Store {
     ) -> Result<T> {
         let state = &mut *self.state.lock();
         if state.tenure != Some(tenure) {
-            return Err(work_lost());
+            return Err(primary_changed());
         }
-        let transaction = state.work.entry(own.txn).or_insert_with(Transaction::new);
+        let transaction = state.work.entry(own.txn).or_default();
         transaction.require(&own.earlier)?;
+        transaction.is_mirrored |= own.is_mirrored;
         transaction.note_begun(own.current);
         action(transaction, &state.logged.manifest)
     }
@@ -472,6 +516,10 @@ impl CommitStore for &Store {
         newest.map(|txn| Watermark { applied: manifest.applied, txn })
     }
 
+    fn label(&self, txn: TxnId) -> Label {
+        self.state.lock().logged.prepared.get(&txn)?.label
+    }
+
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
         let mut state = self.state.lock();
         let is_unsound = |file: &Arc<FileRecord>| self.files.condition(file) != Condition::Sound;
@@ -494,6 +542,10 @@ impl CommitStore for &Store {
         state.work.retain(|txn, _| !open.has_ended(*txn));
         state.open.clone_from(open);
     }
+}
+
+fn primary_changed() -> SqlError {
+    SqlError::interrupted("a segment changed its primary")
 }
 
 impl State {

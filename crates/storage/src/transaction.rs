@@ -4,22 +4,29 @@
 //! are kept apart, which would cost a file for each row when a client inserts a row at a time. Such files are *bundled*
 //! into one that remembers which rows came from which statement, and a statement that does not count is then a delete.
 //!
+//! Each finished statement and each bundle is a numbered *change*. A mirror that applies the changes in order has the
+//! same work, and can take the transaction over.
+//!
 //! Invariant: bundling changes nothing that any set of statements sees.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use model::{Result, SqlError, StatementNumber, StorageId};
+use model::{Epoch, Result, SqlError, SqlState, StatementNumber, StorageId, TxnId, codec};
+use protocol::{Reception, WorkPosition};
 use roaring::RoaringBitmap;
 
 use crate::FileRecord;
 use crate::conflicts::rows_at;
-use crate::write_set::TableWrites;
+use crate::write_set::{LARGEST_WRITE_SET_BYTES, TableWrites};
 
 /// Bundling is considered each time that this many more statements have finished.
 const STATEMENTS_PER_BUNDLE: usize = 256;
 const LEAST_BUNDLE: usize = 8;
 const TINY_BYTES: u64 = 16 << 10;
+/// Bounds on one [`WorkUpdate`], unless its first change alone is larger.
+const MOST_UPDATE_CHANGES: usize = 64;
+const MOST_UPDATE_BYTES: usize = 1 << 20;
 
 /// Statements that each added one tiny file to the same table, and did nothing else.
 pub(crate) struct Crowd {
@@ -27,31 +34,139 @@ pub(crate) struct Crowd {
     pub files: Vec<(u32, Arc<FileRecord>)>,
 }
 
-struct Bundle {
-    storage: StorageId,
-    files: Vec<Arc<FileRecord>>,
+#[derive(Debug)]
+pub(crate) struct Bundle {
+    pub storage: StorageId,
+    pub files: Vec<Arc<FileRecord>>,
     /// Each statement, and how many rows it added, in the order of the rows.
-    statements: Vec<(u32, u32)>,
+    pub statements: Vec<(u32, u32)>,
 }
 
+#[derive(Debug)]
+pub(crate) enum Change {
+    Statement { number: u32, tables: Vec<(StorageId, TableWrites)> },
+    Bundle(Bundle),
+}
+
+/// Some of a transaction's changes, on their way from the primary to the mirror.
+#[derive(Debug)]
+pub struct WorkUpdate {
+    pub txn: TxnId,
+    /// The position that they follow.
+    pub(crate) after: WorkPosition,
+    /// In order, each with its number. A statement that has been bundled is left out, since its bundle follows.
+    pub(crate) changes: Vec<(u64, Arc<Change>)>,
+}
+
+#[derive(Default)]
 pub(crate) struct Transaction {
     /// The latest statement to have begun.
     latest: u32,
     finished: RoaringBitmap,
-    unbundled: BTreeMap<u32, Vec<(StorageId, TableWrites)>>,
-    bundles: Vec<Bundle>,
+    /// By their numbers. A bundle takes the place of its statements.
+    changes: BTreeMap<u64, Arc<Change>>,
     added_lately: usize,
+    /// Whether another copy may have some of this work.
+    pub is_mirrored: bool,
+    /// On a primary, the last change that the mirror said it had.
+    pub acknowledged: u64,
+    /// On a mirror, the tenure of the primary whose changes these are.
+    followed: Option<Epoch>,
+}
+
+impl Change {
+    fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
+        let (bundled, tables) = match self {
+            Change::Statement { tables, .. } => (&[][..], &tables[..]),
+            Change::Bundle(bundle) => (&bundle.files[..], &[][..]),
+        };
+        bundled.iter().chain(tables.iter().flat_map(|(_, writes)| &writes.added))
+    }
+}
+
+impl WorkUpdate {
+    pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
+        self.changes.iter().flat_map(|(_, change)| change.files())
+    }
+
+    /// Drops changes from the end until it fits in a message. Returns false if none is left.
+    pub(crate) fn trim(&mut self) -> bool {
+        let mut bytes = 0;
+        let fits = |(position, (_, change)): &(usize, &(u64, Arc<Change>))| {
+            bytes += codec::encoded_size(change);
+            bytes <= if *position == 0 { LARGEST_WRITE_SET_BYTES } else { MOST_UPDATE_BYTES }
+        };
+        let kept = self.changes.iter().enumerate().take_while(fits).count();
+        self.changes.truncate(kept);
+        kept > 0
+    }
 }
 
 impl Transaction {
-    pub fn new() -> Transaction {
-        let (finished, unbundled, bundles, added_lately) = Default::default();
-        Transaction { latest: 0, finished, unbundled, bundles, added_lately }
+    pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
+        self.changes.values().flat_map(|change| change.files())
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
-        let unbundled = self.unbundled.values().flatten().flat_map(|(_, writes)| &writes.added);
-        self.bundles.iter().flat_map(|bundle| &bundle.files).chain(unbundled)
+    pub fn last_change(&self) -> u64 {
+        self.changes.last_key_value().map_or(0, |(number, _)| *number)
+    }
+
+    /// The next changes that the mirror lacks, as far as this primary knows.
+    pub fn update(&self, txn: TxnId, tenure: Epoch) -> WorkUpdate {
+        let changes = self.changes.range(self.acknowledged + 1..).take(MOST_UPDATE_CHANGES);
+        let changes = changes.map(|(number, change)| (*number, change.clone())).collect();
+        WorkUpdate { txn, after: WorkPosition { tenure, change: self.acknowledged }, changes }
+    }
+
+    /// Applies a primary's changes. Returns the number of the last that this copy now has from that primary.
+    pub fn follow(&mut self, update: &WorkUpdate) -> u64 {
+        let held = self.followed.map(|tenure| WorkPosition { tenure, change: self.last_change() });
+        match update.after.received_at(held) {
+            Reception::Gap(last_held) => return last_held,
+            Reception::Append => {}
+            Reception::StartOver => {
+                *self = Transaction { followed: Some(update.after.tenure), is_mirrored: true, ..Self::default() };
+            }
+        }
+        for (number, change) in &update.changes {
+            if *number > self.last_change() {
+                self.apply(*number, change.clone());
+            }
+        }
+        self.last_change()
+    }
+
+    fn append(&mut self, change: Change) {
+        self.followed = None;
+        self.apply(self.last_change() + 1, Arc::new(change));
+    }
+
+    fn apply(&mut self, number: u64, change: Arc<Change>) {
+        assert!(number > self.last_change(), "a transaction's changes are applied in order");
+        match &*change {
+            Change::Statement { number, .. } => {
+                self.finished.insert(*number);
+                self.added_lately += 1;
+            }
+            Change::Bundle(bundle) => {
+                let bundled: RoaringBitmap = bundle.statements.iter().map(|(statement, _)| *statement).collect();
+                let is_bundled = |it: &Change| matches!(it, Change::Statement { number, .. } if bundled.contains(*number));
+                self.changes.retain(|_, earlier| !is_bundled(earlier));
+                self.finished |= bundled;
+            }
+        }
+        self.changes.insert(number, change);
+    }
+
+    fn unbundled(&self) -> impl Iterator<Item = (u32, &[(StorageId, TableWrites)])> {
+        self.changes.values().filter_map(|change| match &**change {
+            Change::Statement { number, tables } => Some((*number, &tables[..])),
+            Change::Bundle(_) => None,
+        })
+    }
+
+    fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+        self.changes.values().filter_map(|change| if let Change::Bundle(bundle) = &**change { Some(bundle) } else { None })
     }
 
     pub fn require(&self, statements: &RoaringBitmap) -> Result<()> {
@@ -62,10 +177,12 @@ impl Transaction {
         self.latest = self.latest.max(statement.0);
     }
 
-    pub fn add(&mut self, statement: StatementNumber, tables: BTreeMap<StorageId, TableWrites>) {
-        self.finished.insert(statement.0);
-        self.unbundled.insert(statement.0, tables.into_iter().collect());
-        self.added_lately += 1;
+    pub fn add(&mut self, statement: StatementNumber, tables: BTreeMap<StorageId, TableWrites>) -> Result<()> {
+        if self.finished.contains(statement.0) {
+            return Err(SqlError::internal("a statement number was used twice"));
+        }
+        self.append(Change::Statement { number: statement.0, tables: tables.into_iter().collect() });
+        Ok(())
     }
 
     /// What exactly these statements did, together, to the tables that are wanted.
@@ -76,11 +193,13 @@ impl Transaction {
     ) -> Result<BTreeMap<StorageId, TableWrites>> {
         self.require(statements)?;
         let mut tables = BTreeMap::<_, TableWrites>::new();
-        for bundle in self.bundles.iter().filter(|bundle| is_wanted(bundle.storage)) {
+        for bundle in self.bundles().filter(|bundle| is_wanted(bundle.storage)) {
             tables.entry(bundle.storage).or_default().extend(&bundle.writes_of(statements));
         }
-        let counted = self.unbundled.iter().filter(|(statement, _)| statements.contains(**statement));
-        for (storage, writes) in counted.flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage)) {
+        let mut counted: Vec<_> = self.unbundled().filter(|(statement, _)| statements.contains(*statement)).collect();
+        // The rounds of a load overlap, and may finish out of order.
+        counted.sort_by_key(|(statement, _)| *statement);
+        for (storage, writes) in counted.into_iter().flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage)) {
             tables.entry(*storage).or_default().extend(writes);
         }
         // A table whose creation was rolled back must not reach the manifest.
@@ -98,17 +217,17 @@ impl Transaction {
         }
         self.added_lately = 0;
         let with_deletes: HashSet<_> =
-            self.unbundled.values().flatten().flat_map(|(_, it)| it.deleted.keys()).collect();
+            self.unbundled().flat_map(|(_, tables)| tables).flat_map(|(_, it)| it.deleted.keys()).collect();
         let mut crowds = HashMap::<_, Vec<_>>::new();
-        for (statement, tables) in &self.unbundled {
-            if let [(storage, TableWrites { added, deleted, .. })] = &tables[..]
+        for (statement, tables) in self.unbundled() {
+            if let [(storage, TableWrites { added, deleted, .. })] = tables
                 && let [file] = &added[..]
                 && deleted.is_empty()
                 && file.length <= TINY_BYTES
                 && !with_deletes.contains(&file.id)
                 && let Ok(columns) = file.summary.columns()
             {
-                crowds.entry((*storage, columns)).or_default().push((*statement, file.clone()));
+                crowds.entry((*storage, columns)).or_default().push((statement, file.clone()));
             }
         }
         let ((storage, _), files) = crowds.into_iter().max_by_key(|(_, files)| files.len())?;
@@ -124,9 +243,9 @@ impl Transaction {
         {
             return Err(SqlError::internal("bundling changed the number of rows"));
         }
-        if by.0 == self.latest && statements.iter().all(|(statement, _)| self.unbundled.contains_key(statement)) {
-            statements.iter().for_each(|(statement, _)| drop(self.unbundled.remove(statement)));
-            self.bundles.push(Bundle { storage: crowd.storage, files, statements });
+        let unbundled: RoaringBitmap = self.unbundled().map(|(statement, _)| statement).collect();
+        if by.0 == self.latest && statements.iter().all(|(statement, _)| unbundled.contains(*statement)) {
+            self.append(Change::Bundle(Bundle { storage: crowd.storage, files, statements }));
         }
         Ok(())
     }
@@ -147,6 +266,9 @@ impl Bundle {
     }
 }
 
+/// Running the statement again would not help, so this is not [`SqlError::interrupted`].
 pub(crate) fn work_lost() -> SqlError {
-    SqlError::interrupted("a segment lost the transaction's writes when its primary changed")
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "a segment lost the transaction's writes when its primary changed")
+        .detail("The transaction was rolled back.")
+        .hint("Run the transaction again.")
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use columnar::FileSummary;
 use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
+use protocol::Label;
 use roaring::RoaringBitmap;
 
 use crate::conflicts::Move;
@@ -95,6 +96,7 @@ pub struct WriteSet {
     pub txn: TxnId,
     pub(crate) statements: RoaringBitmap,
     pub(crate) tables: BTreeMap<StorageId, TableWrites>,
+    pub(crate) label: Label,
 }
 
 impl WriteSet {

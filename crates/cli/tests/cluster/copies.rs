@@ -102,13 +102,20 @@ async fn a_transaction_outlives_its_mirror_and_is_then_on_the_new_one() {
 }
 
 #[tokio::test]
-async fn a_transaction_does_not_outlive_its_primary() {
+async fn a_transaction_outlives_its_primary_only_if_its_statements_are_mirrored() {
     let (cluster, session) = loaded_cluster(3).await;
-    session.run("BEGIN").await;
+    session.run("BEGIN; SET LOCAL ledgerline.mirror_statements = off").await;
     session.run(LOAD).await;
     copy(&cluster.status().await, 0, Role::Primary).alone().kill();
     assert!(session.error("COMMIT").await.starts_with("40001"));
     assert_eq!(session.value(CHECK).await, after_loads(1));
+
+    cluster.await_health().await;
+    session.run("BEGIN").await;
+    session.run(LOAD).await;
+    copy(&cluster.status().await, 0, Role::Primary).alone().kill();
+    session.run("COMMIT").await;
+    assert_eq!(session.value(CHECK).await, after_loads(2));
 }
 
 #[tokio::test]

@@ -18,10 +18,10 @@ use testbed::{Cluster, Role, Session, eventually};
 use crate::LEDGERLINE;
 
 const CREATE: &str = "CREATE TABLE t (id bigint, note text) DISTRIBUTED BY (id)";
-const TALLY: &str = "SELECT count(*), count(DISTINCT id), min(id), max(id) FROM t";
+pub const TALLY: &str = "SELECT count(*), count(DISTINCT id), min(id), max(id) FROM t";
 
 /// With the table `t`, and a folder that all the hosts see.
-async fn cluster_with_folder(hosts: u16, segments_per_host: u16) -> (Cluster, Session, PathBuf) {
+pub async fn cluster_with_folder(hosts: u16, segments_per_host: u16) -> (Cluster, Session, PathBuf) {
     let cluster = Cluster::reserve(LEDGERLINE, hosts, segments_per_host).await;
     let folder = cluster.scratch("incoming");
     fs::create_dir(&folder).unwrap();
@@ -43,13 +43,13 @@ pub async fn reconfigure(cluster: &Cluster, change: impl FnOnce(&mut ClusterConf
     cluster.connect().await
 }
 
-fn write(folder: &Path, name: &str, contents: impl AsRef<[u8]>) {
+pub fn write(folder: &Path, name: &str, contents: impl AsRef<[u8]>) {
     fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
     fs::write(folder.join(name), contents).unwrap();
 }
 
 /// Each row takes two lines, of which the second looks like a row itself.
-fn csv(ids: Range<u64>) -> String {
+pub fn csv(ids: Range<u64>) -> String {
     ids.map(|id| format!("{id},\"{:016x}\n7,\"\"x\"\"\"\n", id.wrapping_mul(0x9e37_79b9_7f4a_7c15))).collect()
 }
 
@@ -300,16 +300,23 @@ async fn a_primary_killed_in_the_middle_of_a_load_doubles_and_drops_nothing() {
     assert!(cluster.logs().iter().any(|(_, log)| log.contains("running a statement again")), "the kill came too late");
     assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
 
-    // A client's rows cannot be read again, so that load fails whole.
-    let primary = cluster.await_health().await.one(Role::Primary).alone();
-    let mut sink = Box::pin(session.copy_in("COPY t FROM STDIN CSV").await.unwrap());
-    // This is more than the sockets hold, so the segments have taken some.
-    for part in 0..20 {
-        sink.send(Bytes::from(csv(part * 100_000..(part + 1) * 100_000))).await.unwrap();
-    }
-    primary.kill();
-    assert_eq!(testbed::sqlstate(&sink.as_mut().finish().await.unwrap_err()), Some("40001"));
+    let load_from_client = async || {
+        let primary = cluster.await_health().await.one(Role::Primary).alone();
+        let mut sink = Box::pin(session.copy_in("COPY t FROM STDIN CSV").await.unwrap());
+        // This is more than the sockets hold, so the segments have taken some.
+        for part in 30..50 {
+            sink.send(Bytes::from(csv(part * 100_000..(part + 1) * 100_000))).await.unwrap();
+        }
+        primary.kill();
+        sink.as_mut().finish().await
+    };
+    // Unless the coordinator keeps a client's rows, they cannot be read again, and the load fails whole.
+    session.run("SET ledgerline.mirror_statements = off").await;
+    assert_eq!(testbed::sqlstate(&load_from_client().await.unwrap_err()), Some("40001"));
     assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
+    session.run("RESET ledgerline.mirror_statements").await;
+    assert_eq!(load_from_client().await.unwrap(), 2_000_000);
+    assert_eq!(session.value(TALLY).await, "5000000|5000000|0|4999999");
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod takeover;
 mod upgrade;
 mod workload;
 

@@ -219,13 +219,15 @@ impl<'a> Roles<'a> {
         })
     }
 
-    /// The whole copy that is nearest home.
+    /// The whole copy that is nearest home. While transactions are open, the mirror comes first, since it has their work.
     fn successor(&self, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
         let is_whole = |process, report: &Report| {
             report.missing_files == 0 && self.state.holds_every_commit(self.segment, process, report.applied)
         };
         let whole = self.answers().filter(|(process, report)| is_allowed(*process) && is_whole(*process, report));
-        whole.map(|(process, _)| process).min_by_key(|process| (self.is_benched(*process), !self.is_trusted(*process)))
+        let lacks_open_work = |process| !self.membership().has(process) && self.gate.has_writers(self.segment);
+        let drawbacks = |it: &Member| (self.is_benched(*it), !self.is_trusted(*it), lacks_open_work(*it));
+        whole.map(|(process, _)| process).min_by_key(drawbacks)
     }
 
     /// Chooses the copy with the least to fetch as the mirror. A copy with a slow disk is the last choice.

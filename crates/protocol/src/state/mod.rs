@@ -367,9 +367,13 @@ impl ClusterState {
         };
         let base = self.last_commit(segment);
         let copies = old.copies.clone();
+        let mut tenures = old.tenures.clone();
+        if tenure != old.tenure && self.version >= FormatVersion::V2 {
+            tenures = Some(tenures.unwrap_or_default().with(base, tenure, self.settled(segment)));
+        }
         self.epoch = epoch;
         self.segment_mut(segment).membership =
-            Membership { epoch, base, primary, tenure, mirror, mirrors_tenure, copies };
+            Membership { epoch, base, primary, tenure, mirror, mirrors_tenure, copies, tenures };
         Ok(())
     }
 

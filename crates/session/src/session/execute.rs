@@ -28,6 +28,7 @@ impl Session {
         self.handle.activity().begin_statement(text);
         let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard()).await?;
         self.script_memory = Arc::downgrade(&script.memory);
+        self.script_has_several = script.statements.len() > 1;
         Ok(script)
     }
 

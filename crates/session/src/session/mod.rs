@@ -40,6 +40,8 @@ pub struct Session {
     memory: Account,
     /// Accounts for the syntax trees that are being run. A PREPARE among them keeps them.
     script_memory: Weak<Reservation>,
+    /// Whether the last query string had several statements.
+    script_has_several: bool,
     /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
     bound_memory: Option<Arc<Reservation>>,
     database: String,
@@ -101,6 +103,7 @@ impl Session {
             guard: handle.arm(None),
             memory: warehouse.broker.client_account(),
             script_memory: Weak::new(),
+            script_has_several: false,
             bound_memory: None,
             warehouse,
             database,

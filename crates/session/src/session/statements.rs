@@ -5,16 +5,17 @@ use std::time::Instant;
 
 use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
 use model::catalog::CatalogChange;
-use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use model::{QueryId, Result, RuleSet, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
 use super::{Cursor, ENTRY_BYTES, Session};
-use crate::copy_in::CopySource;
+use crate::copy_in::{CopySource, Load};
 use crate::settings::{self, Settings};
 use crate::transaction::Savepoint;
+use crate::written::Written;
 
 pub enum Outcome {
     /// The statement returns no rows. This is its command tag.
@@ -74,7 +75,10 @@ impl Session {
         }
     }
 
-    fn dispatch(&mut self, query: Query, view: ReadView) -> Dispatch {
+    fn dispatch(&mut self, query: Query, mut view: ReadView) -> Dispatch {
+        // A statement that is a transaction by itself is mirrored by its commit, and would gain only a moment.
+        let is_alone = self.status() == Status::Idle && !self.script_has_several && view.work.statements.is_empty();
+        view.is_mirrored = !is_alone && self.settings.mirrors_statements();
         let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
         let record = self.record_query(view.leader.next_query_id());
         Dispatch {
@@ -116,13 +120,14 @@ impl Session {
                 self.handle().activity().begin_copy(CopyKind::ToClient, None);
                 Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
             }
-            Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
+            Statement::Write(write @ Write { verb: WriteVerb::CopyIn(_), .. }) => self.load(write, view, client).await,
+            Statement::Write(write) => Ok(self.write(write, view).await?.0),
             Statement::Define { tag, changes } => {
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
             Statement::Explain { statement, analyze, costs, rules } => {
-                self.explain(*statement, analyze, costs, rules, view, client).await
+                self.explain(*statement, analyze, costs, rules, view).await
             }
             Statement::Analyze(tables) => {
                 for table in tables {
@@ -149,66 +154,63 @@ impl Session {
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    async fn write(
-        &mut self,
-        write: Write,
-        view: ReadView,
-        client: &mut impl CopySource,
-    ) -> Result<(Outcome, Finished)> {
+    async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, table, changes, query, returning } = write;
         self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
-        let mut finished = match &verb {
-            WriteVerb::CopyIn(copy) if copy.origin == CopyOrigin::Client => {
-                self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
-                crate::copy_in::load(&dispatch, &copy.options, copy.columns.len(), client, self.handle()).await?
-            }
-            WriteVerb::CopyIn(_) => {
-                self.handle().activity().begin_copy(CopyKind::FromFiles, Some(table.id));
-                dispatch.run(&Delivery::Keep, None).await?
-            }
-            _ => dispatch.run(&Delivery::Keep, None).await?,
-        };
-        let spool = std::mem::replace(&mut finished.spool, Spool::new(self.memory.clone()));
+        let mut finished = dispatch.run(&Delivery::Keep, None).await?;
         let tag = Tag::Counted(verb_name(&verb));
-        let returned_rows = spool.rows_pushed();
-        let mut rows = Rows::finished(fields(&dispatch.query), spool);
         let (outcome, count) = if returning {
-            (Outcome::Rows(rows, tag), returned_rows)
+            let count = finished.spool.rows_pushed();
+            (Outcome::Rows(finished.take_rows(fields(&dispatch.query)), tag), count)
         } else {
-            let count = rows.next(1).await?.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64;
+            let count = finished.take_row_count().await?;
             (Outcome::Done(tag.spell(count)), count)
         };
-        let writers = finished.reports.iter().filter(|(_, report)| report.wrote);
-        let segments: Vec<_> =
-            writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
         // The view shares the transaction's work, which would otherwise be copied in order to change it.
         drop(dispatch);
-        if let WriteVerb::CopyIn(copy) = &verb
-            && let Some(policy) = &copy.rejects
-        {
-            self.settle_rejects(policy, &finished, &segments, count)?;
-        }
-        self.open_transaction().record_write(finished.statement, &segments, table.storages().collect(), count);
+        let mut written = Written::default();
+        written.add(&finished, count);
+        self.open_transaction().record_write(&written, table.storages().collect(), count);
         Ok((outcome, finished))
     }
 
+    async fn load(&mut self, write: Write, view: ReadView, client: &mut impl CopySource) -> Result<Outcome> {
+        let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, .. } = write else {
+            return Err(SqlError::internal("only a COPY is a load"));
+        };
+        self.change_catalog(&view, changes)?;
+        let mut dispatch = self.dispatch(query, view);
+        let mut round_bytes = u64::MAX;
+        if self.settings.mirrors_statements() {
+            dispatch.view.is_mirrored = true;
+            round_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
+        }
+        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes };
+        let written = if copy.origin == CopyOrigin::Client {
+            self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
+            load.read_client(client).await?
+        } else {
+            self.handle().activity().begin_copy(CopyKind::FromFiles, Some(table.id));
+            load.read_files().await?
+        };
+        drop(dispatch);
+        if let Some(policy) = &copy.rejects {
+            self.settle_rejects(policy, &written)?;
+        }
+        self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
+        Ok(Outcome::Done(Tag::Counted("COPY").spell(written.rows)))
+    }
+
     /// Only here is it known how many rows all the segments together left out of a load.
-    fn settle_rejects(
-        &mut self,
-        policy: &RejectPolicy,
-        load: &Finished,
-        writers: &[SegmentId],
-        loaded: u64,
-    ) -> Result<()> {
-        let rejected = load.reports.iter().map(|(_, report)| report.load.rejected).sum();
-        let summary = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
-        policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(summary()))?;
+    fn settle_rejects(&mut self, policy: &RejectPolicy, load: &Written) -> Result<()> {
+        let rejected = load.rejected;
+        policy.limit.check(rejected, Some(load.rows)).map_err(|reached| reached.detail(load.reject_summary()))?;
         if rejected > 0 {
             let message = format!("found {rejected} data formatting errors, rejected related input data");
             self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
             if let Some(log) = &policy.log {
-                self.open_transaction().record_write(load.statement, writers, vec![log.storage], rejected);
+                self.open_transaction().record_write(load, vec![log.storage], rejected);
             }
         }
         Ok(())
@@ -221,7 +223,6 @@ impl Session {
         costs: bool,
         rules: bool,
         view: ReadView,
-        client: &mut impl CopySource,
     ) -> Result<Outcome> {
         let started = Instant::now();
         let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
@@ -232,7 +233,7 @@ impl Session {
                 return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
-            Statement::Write(write) => self.write(write, view, client).await?.1,
+            Statement::Write(write) => self.write(write, view).await?.1,
             _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
         };
         let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);

@@ -54,10 +54,11 @@ pub(crate) const SESSIONS: Module<Live> = Module {
                 r#type: Text = backend.shown(|it| Some(if it.copy?.kind == CopyKind::FromFiles { "FILE" } else { "PIPE" })),
                 bytes_processed: Int8 =
                     backend.shown(|it| Some(it.copy?.bytes + backend.counted(|status| status.counters.load.file_bytes))),
-                bytes_total: Int8 = backend.shown(|_| Some(backend.counted(|status| status.file_bytes))),
+                bytes_total: Int8 = backend.shown(|it| Some(it.copy?.total_bytes)),
                 tuples_processed: Int8 =
                     backend.shown(|it| Some(it.copy?.rows + backend.counted(|status| status.counters.load.rows))),
-                tuples_excluded: Int8 = backend.shown(|_| Some(backend.counted(|status| status.counters.load.rejected))),
+                tuples_excluded: Int8 =
+                    backend.shown(|it| Some(it.copy?.rejected + backend.counted(|status| status.counters.load.rejected))),
             }
         ),
     ],

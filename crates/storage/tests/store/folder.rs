@@ -63,7 +63,7 @@ impl Folder {
 
     pub fn begin(&self) -> Txn {
         let txn = TxnId { term: Term(1), sequence: NUMBERS.fetch_add(1, Ordering::Relaxed) };
-        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() };
+        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new(), is_mirrored: false };
         Txn { own, snapshot: self.store.applied() }
     }
 

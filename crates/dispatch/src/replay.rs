@@ -1,0 +1,96 @@
+//! Keeps the data of one round of a COPY FROM STDIN, so that the round can be run again.
+//!
+//! Invariant: each attempt is fed every piece of the round, from the first and in order. Its channel is closed, which
+//! tells it that the data is complete, only after the last.
+
+use memory::{Account, Reservation, SpillFile, SpillWriter};
+use model::{Batch, Result};
+use tokio::sync::mpsc;
+
+use crate::attempt::ClientData;
+
+/// A COPY that is no larger than this does not touch the coordinator's disk.
+const IN_MEMORY_BYTES: usize = 512 << 10;
+
+pub(crate) struct Replay {
+    live: ClientData,
+    /// `None` once a piece could not be kept, as when the disk is full. The load goes on, but cannot be run again.
+    kept: Option<Kept>,
+}
+
+/// Pieces in order: those in `memory`, then those in `files`, then those in `writer`.
+struct Kept {
+    account: Account,
+    memory: Vec<Batch>,
+    reservation: Reservation,
+    files: Vec<SpillFile>,
+    writer: Option<SpillWriter>,
+}
+
+impl Replay {
+    pub fn new(live: ClientData, account: &Account) -> Replay {
+        let reservation = account.reservation();
+        let kept = Kept { account: account.clone(), memory: Vec::new(), reservation, files: Vec::new(), writer: None };
+        Replay { live, kept: Some(kept) }
+    }
+
+    /// Whether it has every piece that the client has sent so far.
+    pub fn is_complete(&self) -> bool {
+        self.kept.is_some()
+    }
+
+    /// Runs one attempt on the round's data.
+    pub async fn feed<T, F>(&mut self, attempt: impl FnOnce(ClientData) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (sender, receiver) = mpsc::channel(1);
+        let mut sender = Some(sender);
+        let send_all = async {
+            self.send_all(sender.as_ref().expect("it is dropped only below")).await?;
+            sender = None;
+            Ok(())
+        };
+        Ok(tokio::try_join!(attempt(receiver), send_all)?.0)
+    }
+
+    /// It may be cancelled at any wait, because a piece is kept as soon as it has been taken from the client.
+    async fn send_all(&mut self, sender: &mpsc::Sender<Result<Batch>>) -> Result<()> {
+        // If the attempt has stopped listening, it has an error of its own to report.
+        let send = async |piece| drop(sender.send(Ok(piece)).await);
+        let kept = self.kept.as_mut().expect("a round that lacks a piece is not run again");
+        kept.files.extend(kept.writer.take().map(SpillWriter::finish));
+        for piece in &kept.memory {
+            send(piece.clone()).await;
+        }
+        for file in &kept.files {
+            let mut reader = file.reader();
+            while let Some(piece) = kept.account.step(|| reader.next()).transpose()? {
+                send(piece).await;
+            }
+        }
+        while let Some(piece) = self.live.recv().await.transpose()? {
+            if let Some(Err(error)) = self.kept.as_mut().map(|kept| kept.push(&piece)) {
+                tracing::warn!(%error, "this round of a COPY cannot be kept, and will not survive a failover");
+                self.kept = None;
+            }
+            send(piece).await;
+        }
+        Ok(())
+    }
+}
+
+impl Kept {
+    fn push(&mut self, piece: &Batch) -> Result<()> {
+        let bytes = self.reservation.size() + piece.held_bytes();
+        let has_spilled = self.writer.is_some() || !self.files.is_empty();
+        if !has_spilled && bytes <= IN_MEMORY_BYTES && self.reservation.try_resize(bytes) {
+            self.memory.push(piece.clone());
+            return Ok(());
+        }
+        self.account.step(|| match &mut self.writer {
+            Some(writer) => writer.write(piece),
+            none => none.insert(self.account.spill()?).write(piece),
+        })
+    }
+}
