@@ -186,7 +186,9 @@ impl Transaction {
             assert!(self.has_locked_or_written(), "rows were written by a transaction that the leader does not know");
             let work = Arc::make_mut(&mut self.work);
             for (statement, segments) in &written.statements {
-                segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
+                segments
+                    .iter()
+                    .for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
             }
             *work.changed_rows.entry(storages).or_default() += rows;
         }

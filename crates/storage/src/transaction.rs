@@ -150,7 +150,8 @@ impl Transaction {
             }
             Change::Bundle(bundle) => {
                 let bundled: RoaringBitmap = bundle.statements.iter().map(|(statement, _)| *statement).collect();
-                let is_bundled = |it: &Change| matches!(it, Change::Statement { number, .. } if bundled.contains(*number));
+                let is_bundled =
+                    |it: &Change| matches!(it, Change::Statement { number, .. } if bundled.contains(*number));
                 self.changes.retain(|_, earlier| !is_bundled(earlier));
                 self.finished |= bundled;
             }
@@ -166,7 +167,9 @@ impl Transaction {
     }
 
     fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.changes.values().filter_map(|change| if let Change::Bundle(bundle) = &**change { Some(bundle) } else { None })
+        self.changes
+            .values()
+            .filter_map(|change| if let Change::Bundle(bundle) = &**change { Some(bundle) } else { None })
     }
 
     pub fn require(&self, statements: &RoaringBitmap) -> Result<()> {
@@ -199,7 +202,9 @@ impl Transaction {
         let mut counted: Vec<_> = self.unbundled().filter(|(statement, _)| statements.contains(*statement)).collect();
         // The rounds of a load overlap, and may finish out of order.
         counted.sort_by_key(|(statement, _)| *statement);
-        for (storage, writes) in counted.into_iter().flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage)) {
+        for (storage, writes) in
+            counted.into_iter().flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage))
+        {
             tables.entry(*storage).or_default().extend(writes);
         }
         // A table whose creation was rolled back must not reach the manifest.

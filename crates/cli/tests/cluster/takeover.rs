@@ -73,7 +73,9 @@ async fn begin_work(session: &Session, table: &str) {
     let on_its_segment = format!("SELECT min(n) FROM {table} WHERE gp_segment_id = {ITS_SEGMENT}");
     let key = session.value(&on_its_segment).await;
     session.run("BEGIN").await;
-    session.run(&format!("INSERT INTO {table} SELECT n, hashint4(n) / 4 FROM generate_series(1, 200000) n")).await;
+    session
+        .run(&format!("INSERT INTO {table} SELECT n, n * 2654435761 % 1000003 FROM generate_series(1, 200000) n"))
+        .await;
     session.run(&(1..=300).map(|v| format!("INSERT INTO {table} VALUES ({key}, {v});")).collect::<String>()).await;
     session.run(&format!("UPDATE {table} SET v = v + 1 WHERE v % 3 = 0")).await;
     session.run(&format!("SAVEPOINT undone; DELETE FROM {table} WHERE n % 2 = 0; ROLLBACK TO undone")).await;
@@ -82,11 +84,11 @@ async fn begin_work(session: &Session, table: &str) {
 
 /// Running it twice, or on half of its rows, would change the checksum.
 fn long_statement(table: &str) -> String {
-    format!("INSERT INTO {table} SELECT n + m, hashtext(md5((v + m)::text)) / 4 FROM {table}, generate_series(1, 8) m")
+    format!("INSERT INTO {table} SELECT n + m, ascii(md5((v + m)::text)) + v FROM {table}, generate_series(1, 8) m")
 }
 
 async fn checksum(session: &Session, table: &str) -> String {
-    session.value(&format!("SELECT count(*), sum(n), sum(v), sum(hashint4(n # v)) FROM {table}")).await
+    session.value(&format!("SELECT count(*), sum(n), sum(v), sum(n::bigint * v % 1000003) FROM {table}")).await
 }
 
 /// Has `finish` end a transaction under each fault, and compares the table with one on which `rest` ended it in peace.
@@ -170,7 +172,11 @@ async fn a_transaction_whose_work_is_on_no_copy_is_rolled_back() {
         let status = at_home(&cluster).await;
         session.run(&format!("SET ledgerline.mirror_statements = {setting}")).await;
         session.run(&format!("BEGIN; {insert}")).await;
-        if setting == "on" { status.copies_of(ITS_SEGMENT).kill() } else { Fault::KillPrimary.strike(&status) }
+        if setting == "on" {
+            status.copies_of(ITS_SEGMENT).kill()
+        } else {
+            Fault::KillPrimary.strike(&status)
+        }
         let error = session.error(next).await;
         assert!(error.starts_with("40001"), "{setting}, {next}: {error}");
         session.run("ROLLBACK").await;
@@ -180,7 +186,9 @@ async fn a_transaction_whose_work_is_on_no_copy_is_rolled_back() {
 
 /// The number of queries that have been run a second time, and the number of rounds, of the last COPY.
 async fn rounds_redone(session: &Session, tag: &str) -> (u64, u64) {
-    let rounds = format!("SELECT count(*) FILTER (WHERE attempt > 0), count(*) FROM gp_stat_queries WHERE query LIKE 'COPY%{tag}%'");
+    let rounds = format!(
+        "SELECT count(*) FILTER (WHERE attempt > 1), count(*) FROM gp_stat_queries WHERE query LIKE 'COPY%{tag}%'"
+    );
     let counts = session.value(&rounds).await;
     let (redone, all) = counts.split_once('|').unwrap();
     (redone.parse().unwrap(), all.parse().unwrap())

@@ -8,19 +8,26 @@ use ledgerline_protocol::{
     ClusterState, Command, CommitRecord, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions, Place, Rejection,
     Report, Vote, WriteGate,
 };
+use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
 use roaring::RoaringBitmap;
 
-use crate::network::{Envelope, Message, Node};
+use crate::network::{Envelope, Message, Node, Outcome};
+use crate::script::{Script, Statements};
 use crate::world::{Bug, Context};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(8);
+const SCRIPT_TIMEOUT: Duration = Duration::from_secs(25);
+/// The real call fails when its connection does. Here a message is just lost.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROPOSAL_TIME: Duration = Duration::from_millis(100);
 const MOST_TRANSACTIONS: usize = 3;
 
 enum Phase {
+    /// A transaction with a script is between two attempts.
+    Idle,
     /// With the tenure of each primary that has yet to answer.
     Writing(BTreeMap<SegmentId, Epoch>),
     NeedsPreparing,
@@ -36,6 +43,33 @@ struct Transaction {
     segments: BTreeSet<SegmentId>,
     began: Duration,
     phase: Phase,
+    /// `None` for a transaction of one statement.
+    script: Option<Script>,
+}
+
+impl Transaction {
+    fn deadline(&self) -> Duration {
+        self.began + if self.script.is_some() { SCRIPT_TIMEOUT } else { TRANSACTION_TIMEOUT }
+    }
+
+    fn writes(&self) -> Statements {
+        match &self.script {
+            Some(script) => script.progress.counted.clone(),
+            None => self.segments.iter().map(|segment| (*segment, RoaringBitmap::from([0]))).collect(),
+        }
+    }
+
+    /// Gives up the script's present attempt, so that the statement is run again.
+    fn retry(&mut self, context: &Context) {
+        let (Some(script), Phase::Writing(unanswered)) = (&mut self.script, &self.phase) else { return };
+        if context.bug == Some(Bug::CountAFailedAttempt) {
+            let answered = script.targets.clone().into_iter().filter(|segment| !unanswered.contains_key(segment));
+            answered.for_each(|segment| script.count_on(segment));
+        }
+        script.retry();
+        script.due = context.now + PROPOSAL_TIME;
+        self.phase = Phase::Idle;
+    }
 }
 
 #[derive(Default)]
@@ -57,6 +91,7 @@ pub struct Leader {
     reopen_gate_at: Duration,
     /// The transactions that it gave up because a primary had lost their work.
     pub writes_lost: u64,
+    pub scripts_timed_out: u64,
     /// Besides the random clients, one that writes to this segment again as soon as nobody else is.
     pub steady_writer: Option<SegmentId>,
     heartbeats: BTreeMap<(SegmentId, Place), HeartbeatCall>,
@@ -83,6 +118,7 @@ impl Leader {
             gate: WriteGate::default(),
             reopen_gate_at: now,
             writes_lost: 0,
+            scripts_timed_out: 0,
             steady_writer: None,
             heartbeats,
             transactions,
@@ -144,7 +180,8 @@ impl Leader {
             let txn = TxnId { term: self.term, sequence };
             let is_open = self.advance(context, txn, &mut transaction);
             // One whose proposal was lost stays open here for good. Raft tells the real leader the fate of every record.
-            if !is_open || context.now >= transaction.began + TRANSACTION_TIMEOUT {
+            self.scripts_timed_out += u64::from(!is_open && transaction.script.is_some());
+            if !is_open || context.now >= transaction.deadline() {
                 self.gate.leave(txn);
             }
             if is_open {
@@ -173,11 +210,17 @@ impl Leader {
                     self.detector.heard(context.now - self.elected_at, segment, place, report);
                 }
             }
-            Message::Wrote(txn, has_written) => match self.phase_of(txn) {
-                Some(Phase::Writing(unanswered)) if has_written => drop(unanswered.remove(&segment)),
-                Some(Phase::Writing(_)) => self.lose(txn),
-                _ => {}
-            },
+            Message::Wrote(txn, statement, outcome) => {
+                let is_current = |it: &&mut Transaction| it.script.as_ref().is_none_or(|it| it.attempt() == statement);
+                let open = self.transactions.get_mut(&txn.sequence).filter(|_| txn.term == self.term);
+                let Some(transaction) = open.filter(is_current) else { return };
+                let Phase::Writing(unanswered) = &mut transaction.phase else { return };
+                match outcome {
+                    Outcome::Done => drop(unanswered.remove(&segment)),
+                    Outcome::Refused if transaction.script.is_some() => transaction.retry(context),
+                    Outcome::Refused | Outcome::WorkLost => self.lose(txn),
+                }
+            }
             Message::Voted(txn, epoch, vote) => {
                 if let Some(Phase::Preparing { unanswered, .. }) = self.phase_of(txn)
                     && unanswered.get(&segment) == Some(&epoch)
@@ -244,7 +287,15 @@ impl Leader {
         let running = self.transactions.values().filter(|open| !matches!(open.phase, Phase::Proposed)).count();
         let now = context.now - self.elected_at;
         let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.holds_back(now, txn);
-        let own = writes.then(|| OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() });
+        if writes && context.runs_scripts {
+            return self.begin_script(context, txn);
+        }
+        let own = writes.then(|| OwnWrites {
+            txn,
+            current: StatementNumber(0),
+            earlier: RoaringBitmap::new(),
+            is_mirrored: false,
+        });
         let mut unanswered = BTreeMap::new();
         for segment in self.state.layout().segment_ids() {
             let membership = self.state.membership(segment);
@@ -260,9 +311,61 @@ impl Leader {
         }
         if writes {
             let segments = unanswered.keys().copied().collect();
-            let transaction = Transaction { segments, began: context.now, phase: Phase::Writing(unanswered) };
+            let transaction =
+                Transaction { segments, began: context.now, phase: Phase::Writing(unanswered), script: None };
             self.transactions.insert(txn.sequence, transaction);
             self.next_sequence += 1;
+        }
+    }
+
+    fn begin_script(&mut self, context: &mut Context, txn: TxnId) {
+        let now = context.now - self.elected_at;
+        let chosen = self.state.layout().segment_ids().filter(|_| context.random.random_bool(0.7));
+        let segments = chosen.filter(|segment| self.gate.try_enter(now, txn, *segment)).collect();
+        let script = Some(Script::new(context.random));
+        self.transactions
+            .insert(txn.sequence, Transaction { segments, began: context.now, phase: Phase::Idle, script });
+        self.next_sequence += 1;
+    }
+
+    /// Takes a script's next step, up to its COMMIT.
+    fn advance_script(&self, context: &mut Context, txn: TxnId, transaction: &mut Transaction) {
+        let script = transaction.script.as_mut().expect("it has a script");
+        let membership = |segment: &SegmentId| self.state.membership(*segment);
+        match &transaction.phase {
+            Phase::Writing(unanswered) if unanswered.is_empty() => {
+                script.succeed(context.random);
+                script.due = context.now + Duration::from_millis(context.random.random_range(0..300));
+                transaction.phase = Phase::Idle;
+            }
+            Phase::Writing(unanswered) => {
+                let is_lost = |(segment, tenure): (&SegmentId, &Epoch)| !membership(segment).still_serves(*tenure);
+                if context.now >= script.due || unanswered.iter().any(is_lost) {
+                    transaction.retry(context);
+                }
+            }
+            _ if context.now < script.due => {}
+            _ if script.is_over() => {
+                context.checker.asked_to_commit(txn, script.progress.confirmed.clone());
+                transaction.segments = script.progress.counted.keys().copied().collect();
+                transaction.phase = Phase::NeedsPreparing;
+            }
+            _ if transaction.segments.iter().any(|segment| membership(segment).primary.is_none()) => {}
+            _ => {
+                script.targets =
+                    transaction.segments.iter().copied().filter(|_| context.random.random_bool(0.7)).collect();
+                script.due = context.now + ATTEMPT_TIMEOUT;
+                let is_mirrored = self.state.version() >= FormatVersion::V2;
+                for segment in &script.targets {
+                    let earlier = script.progress.counted.get(segment).cloned().unwrap_or_default();
+                    let own = OwnWrites { txn, current: script.attempt(), earlier, is_mirrored };
+                    let stamp = self.state.stamp(*segment, self.term, membership(segment).tenure, Some(own));
+                    let primary = membership(segment).primary.expect("each has a primary");
+                    context.send(self.node(), Node::Copy(*segment, primary.place), Message::Run(stamp));
+                }
+                transaction.phase =
+                    Phase::Writing(script.targets.iter().map(|it| (*it, membership(it).tenure)).collect());
+            }
         }
     }
 
@@ -275,11 +378,12 @@ impl Leader {
         if is_busy || self.gate.holds_back(now, txn) || !self.gate.try_enter(now, txn, segment) {
             return;
         }
-        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() };
+        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new(), is_mirrored: false };
         let stamp = self.state.stamp(segment, self.term, membership.tenure, Some(own));
         context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
         let phase = Phase::Writing([(segment, membership.tenure)].into());
-        self.transactions.insert(txn.sequence, Transaction { segments: [segment].into(), began: context.now, phase });
+        self.transactions
+            .insert(txn.sequence, Transaction { segments: [segment].into(), began: context.now, phase, script: None });
         self.next_sequence += 1;
     }
 
@@ -289,6 +393,8 @@ impl Leader {
         match &transaction.phase {
             // However long its record takes, it may still commit.
             Phase::Proposed => return context.bug != Some(Bug::TakeNoRecordForAbort),
+            Phase::Idle => self.advance_script(context, txn, transaction),
+            Phase::Writing(_) if transaction.script.is_some() => self.advance_script(context, txn, transaction),
             Phase::Writing(unanswered) if unanswered.is_empty() => transaction.phase = Phase::NeedsPreparing,
             Phase::Writing(unanswered) => {
                 if !unanswered.iter().all(|(segment, tenure)| membership(segment).still_serves(*tenure)) {
@@ -296,8 +402,8 @@ impl Leader {
                 }
             }
             Phase::NeedsPreparing => {
-                let writes = transaction.segments.iter().map(|segment| (*segment, RoaringBitmap::from([0]))).collect();
-                if let Ok(calls) = self.state.prepares(txn, &writes) {
+                if let Ok(calls) = self.state.prepares(txn, &transaction.writes()) {
+                    transaction.script.iter_mut().for_each(|script| script.due = context.now + ATTEMPT_TIMEOUT);
                     let unanswered = calls.iter().map(|(_, call)| (call.segment, call.epoch)).collect();
                     transaction.phase = Phase::Preparing { prepared_in: self.state.epoch(), unanswered };
                     for (place, call) in calls {
@@ -315,11 +421,12 @@ impl Leader {
                 return true;
             }
             Phase::Preparing { unanswered, .. } => {
-                if unanswered.iter().any(|(segment, epoch)| membership(segment).epoch != *epoch) {
+                let is_overdue = transaction.script.as_ref().is_some_and(|script| context.now >= script.due);
+                if is_overdue || unanswered.iter().any(|(segment, epoch)| membership(segment).epoch != *epoch) {
                     transaction.phase = Phase::NeedsPreparing;
                 }
             }
         }
-        context.now < transaction.began + TRANSACTION_TIMEOUT
+        context.now < transaction.deadline()
     }
 }

@@ -6,7 +6,8 @@
 //! after they are deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each
 //! segment.
 //!
-//! `LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol` runs the long version.
+//! `LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol` runs the long version, from the seed
+//! `LEDGERLINE_FIRST_SEED` if that is set.
 
 mod checker;
 mod copy;
@@ -16,9 +17,13 @@ mod leader;
 mod network;
 mod rewind;
 mod scenarios;
+mod script;
+mod takeover;
 mod witnesses;
+mod work;
 mod world;
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -29,10 +34,17 @@ use crate::checker::Violation;
 use crate::faults::Chaos;
 use crate::world::{Bug, World};
 
-/// A minute of faults, and then calm until the cluster has put itself right.
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
+    endure_faults(world_for(seed, bug), seed)
+}
+
+fn world_for(seed: u64, bug: Option<Bug>) -> World {
     let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
-    let mut world = World::new(seed, ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
+    World::new(seed, ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host), bug)
+}
+
+/// A minute of faults, and then calm until the cluster has put itself right.
+fn endure_faults(mut world: World, seed: u64) -> Result<World, Violation> {
     // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
     let mut chaos = Chaos::new(seed % 4 == 3);
     while world.now < Duration::from_secs(60) {
@@ -48,23 +60,44 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
     Ok(world)
 }
 
-#[test]
-fn the_promises_hold_under_random_faults() {
-    let seeds = std::env::var("LEDGERLINE_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    let [next, commits, reads, epochs] = [0; 4].map(AtomicU64::new);
-    let run_seeds = || {
+#[derive(Debug, Default)]
+struct Totals {
+    seeds: u64,
+    commits: u64,
+    reads: u64,
+    changes_of_membership: u64,
+    takeovers: u64,
+}
+
+fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Totals {
+    let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
+    let first = number("LEDGERLINE_FIRST_SEED", 0);
+    let end = first + number("LEDGERLINE_SEEDS", 300);
+    let next = AtomicU64::new(first);
+    let totals = Mutex::new(Totals::default());
+    let run_some = || {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
-            && seed < seeds
+            && seed < end
         {
-            let world = simulate(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
-            commits.fetch_add(world.state.commit().0, Ordering::Relaxed);
-            reads.fetch_add(world.checker.reads, Ordering::Relaxed);
-            epochs.fetch_add(world.state.epoch().0, Ordering::Relaxed);
+            let world = simulate(seed).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
+            let mut totals = totals.lock().unwrap();
+            totals.seeds += 1;
+            totals.commits += world.state.commit().0;
+            totals.reads += world.checker.reads;
+            totals.changes_of_membership += world.state.epoch().0;
+            totals.takeovers += world.checker.takeovers;
         }
     };
-    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_seeds))));
-    println!("{seeds} seeds: {commits:?} commits, {reads:?} reads, {epochs:?} changes of membership");
-    assert!(commits.into_inner() > 50 * seeds && reads.into_inner() > 50 * seeds, "too little happened to prove much");
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_some))));
+    let totals = totals.into_inner().unwrap();
+    println!("{totals:?}");
+    totals
+}
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let Totals { seeds, commits, reads, .. } = run_seeds(|seed| simulate(seed, None));
+    assert!(commits > 50 * seeds && reads > 50 * seeds, "too little happened to prove much");
 }
 
 #[test]

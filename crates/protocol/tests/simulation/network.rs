@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Declined, Heartbeat, Member, Place, Prepare, Report, Vote};
-use model::{Epoch, HostId, SegmentId, SegmentStamp, Term, TxnId};
+use ledgerline_protocol::{Command, Declined, Heartbeat, Member, Place, Prepare, Report, Vote, WorkPosition};
+use model::{Epoch, HostId, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::copy::Image;
+use crate::work::{Change, WriteSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
@@ -34,14 +35,27 @@ pub enum Message {
     Report(Duration, Result<Report, Declined>),
     /// A read, or with `own` a write.
     Run(SegmentStamp),
-    Wrote(TxnId, bool),
+    Wrote(TxnId, StatementNumber, Outcome),
+    MirrorWork(TxnId, Epoch, WorkPosition, Vec<Change>),
+    HasWork(TxnId, Epoch, u64),
     Prepare(Prepare),
     /// `None` is an error.
     Voted(TxnId, Epoch, Option<Vote>),
-    Mirror(TxnId, Epoch),
-    Mirrored(TxnId, Member),
+    Mirror(TxnId, Epoch, WriteSet),
+    /// A `Mirror` call that the copy has admitted. It does not look at its role again before it flushes.
+    AdmittedMirror(TxnId, Epoch, WriteSet),
+    /// With the epoch of the call, by which the caller knows its reply.
+    Mirrored(TxnId, Epoch, Member),
     Manifest(Image),
     Propose(Command),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outcome {
+    Done,
+    /// The copy is not the primary that the statement was meant for.
+    Refused,
+    WorkLost,
 }
 
 #[derive(Clone, Debug)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{ClusterLayout, ClusterState, Command, Incarnation, LinkSpeed, Member, Place};
+use model::version::FormatVersion;
 use model::{HostId, SegmentId, Term};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -25,12 +26,21 @@ pub enum Bug {
     SkipTheEpochCheck,
     TakeNoRecordForAbort,
     WalkPastTheGate,
+    AcceptALateWriteSet,
+    ApplyAnOutdatedWriteSet,
+    CountAFailedAttempt,
+    EndStatementBeforeTheMirror,
+    KeepTheFirstWriteSet,
+    KeepTheOldLabel,
+    MixTwoPrimaries,
+    OverlookLostStatements,
 }
 
 /// What a node can reach while it acts.
 pub struct Context<'a> {
     pub now: Duration,
     pub bug: Option<Bug>,
+    pub runs_scripts: bool,
     pub random: &'a mut StdRng,
     pub checker: &'a mut Checker,
     pub slow_disks: &'a BTreeSet<HostId>,
@@ -64,6 +74,7 @@ macro_rules! context {
         &mut Context {
             now: $world.now,
             bug: $world.bug,
+            runs_scripts: $world.runs_scripts,
             random: &mut $world.random,
             checker: &mut $world.checker,
             slow_disks: &$world.slow_disks,
@@ -99,6 +110,9 @@ pub struct World {
     pub paused_hosts: BTreeSet<HostId>,
     /// Whether some disk may hold commits that the log does not know. Otherwise an alarm is a violation.
     pub log_is_rewound: bool,
+    /// Whether the clients' transactions have several statements, instead of one.
+    pub runs_scripts: bool,
+    pub raise_version_at: Option<Duration>,
 }
 
 /// The log and every disk, as they were at one moment.
@@ -128,11 +142,16 @@ impl World {
             slow_disks: BTreeSet::new(),
             busy_networks: BTreeSet::new(),
             log_is_rewound: false,
+            runs_scripts: false,
+            raise_version_at: None,
         }
     }
 
     pub fn step(&mut self) -> Result<(), Violation> {
         self.now += TICK;
+        if self.raise_version_at.take_if(|at| *at <= self.now).is_some() {
+            self.append(&Command::RaiseVersion(FormatVersion::V2));
+        }
         self.hold_elections();
         self.obey_the_log_on_hosts();
         while let Some(envelope) = self.network.next_arrival(self.now) {
