@@ -13,13 +13,13 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import Future, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psycopg
 from promises.check import PROMISED_RECOVERY
 
-from .rig import HOSTS, PORT, Rig, Stuck, address, paused, wait_for
+from .rig import HEALTH_PATIENCE, HOSTS, PORT, Rig, Stuck, address, paused, wait_for
 from .soak import Office, meanwhile
 
 # How soon a peer that has vanished must be found.
@@ -255,6 +255,49 @@ def roles_go_home_after_a_short_partition(rig):
     require(not timed_out, f"{timed_out} connections timed out well after the partition had healed")
 
 
+def open_writes_outlast_cuts(rig):
+    """A host is cut off, from all the others or from one, at each point of a transaction. Its client must notice nothing."""
+    victim = HOSTS[-1]
+    home = roles(rig)
+    session = connect(rig, HOSTS[0])
+    session.execute("CREATE TABLE t (n bigint, hash text) DISTRIBUTED BY (n); SET ledgerline.load_round_bytes = 500000")
+    rows = "SELECT n, md5(n::text) FROM generate_series({}, {}) n"
+
+    def between_statements(cut):
+        cut()
+        session.execute(f"INSERT INTO t {rows.format(100_001, 2_000_000)}")
+
+    def inside_a_statement(cut):
+        incoming = [Path(it["dir"]) / "incoming" for it in rig.status()["processes"] if (it["host"], it["role"]) == (victim, "primary")]
+        inserted = in_background(session.execute, f"INSERT INTO t {rows.format(100_001, 2_000_000)}")
+        wait_for(lambda: any(any(folder.iterdir()) for folder in incoming), PROMISED_RECOVERY, every=0.005)
+        cut()
+        require(not inserted.done(), "the cut came too late")
+        inserted.result()
+
+    def inside_a_load(cut):
+        with session.cursor().copy("COPY t FROM STDIN") as load:
+            for start in range(100_001, 2_000_000, 100_000):
+                if start == 1_500_001:
+                    cut()
+                load.write("".join(f"{n}\t{n:032x}\n" for n in range(start, start + 100_000)))
+
+    def during_the_votes(cut):
+        session.execute(f"INSERT INTO t {rows.format(100_001, 2_000_000)}")
+        cut()
+
+    for others, point in itertools.product([HOSTS[:-1], HOSTS[1:2]], [between_statements, inside_a_statement, inside_a_load, during_the_votes]):
+        what = f"{point.__name__}, cut from {others}"
+        session.execute("TRUNCATE t")
+        session.execute(f"BEGIN; INSERT INTO t {rows.format(1, 100_000)}; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s")
+        with ExitStack() as healing:
+            point(lambda: healing.enter_context(rig.cut([pair for other in others for pair in ((victim, other), (other, victim))])))
+            session.execute("COMMIT")
+        require(wait_for(lambda: roles(rig) == home, HEALTH_PATIENCE, every=0.3), f"the roles never went home: {what}")
+        tally = session.execute("SELECT count(*), count(DISTINCT n) FROM t").fetchone()
+        require(tally == (2_000_000, 2_000_000), f"the table has {tally}: {what}")
+
+
 def one_disk_fills_under_small_writes(rig):
     """A write may be rolled back with its primary, but is never told that the disk is full while another copy has room."""
     session = connect(rig)
@@ -382,6 +425,7 @@ SCENARIOS = {
         clients_vanish,
         roles_go_home_under_writers,
         roles_go_home_after_a_short_partition,
+        open_writes_outlast_cuts,
         one_disk_fills_under_small_writes,
         host_dies_while_every_link_is_full,
         a_former_leader_gives_back_its_connections,

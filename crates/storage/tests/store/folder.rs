@@ -25,7 +25,7 @@ static NUMBERS: AtomicU64 = AtomicU64::new(1);
 pub struct Folder {
     pub dir: TempDir,
     pub store: Arc<Store>,
-    tenure: Epoch,
+    pub tenure: Epoch,
 }
 
 /// A transaction, and the snapshot at which its statements run.
@@ -44,6 +44,11 @@ impl Folder {
         let tenure = Epoch(NUMBERS.fetch_add(1, Ordering::Relaxed));
         store.set_tenure(Some(tenure));
         Folder { dir, store, tenure }
+    }
+
+    pub fn promote(&mut self) {
+        self.tenure = Epoch(NUMBERS.fetch_add(1, Ordering::Relaxed));
+        self.store.set_tenure(Some(self.tenure));
     }
 
     /// Waits for the log, as a clean stop would.

@@ -5,3 +5,4 @@ mod folder;
 mod measurements;
 mod recovery;
 mod snapshots;
+mod takeover;
