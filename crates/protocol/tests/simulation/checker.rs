@@ -54,8 +54,12 @@ impl Checker {
         self.changes_made
     }
 
-    /// A mirror's work is the start of what one primary has.
-    pub fn followed(&mut self, txn: TxnId, work: &Work) {
+    /// While a transaction may yet commit, a mirror's work is the start of what one primary has. Once a copy has let go
+    /// of it, a late statement can begin its work anew on the primary, but nothing will read or prepare that.
+    pub fn followed(&mut self, segment: SegmentId, txn: TxnId, work: &Work) {
+        if self.released.range((segment, txn, 0)..=(segment, txn, u64::MAX)).next().is_some() {
+            return;
+        }
         let is_in_order = work.changes.windows(2).all(|pair| pair[1].previous == Some(pair[0].id));
         self.require(is_in_order, || format!("a mirror mixed the changes that two primaries made to {txn}"));
     }

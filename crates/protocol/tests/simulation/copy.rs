@@ -312,7 +312,7 @@ impl Process {
                     work.followed = Some(after.tenure);
                 }
                 let last_held = work.follow(*after, changes);
-                context.checker.followed(*txn, work);
+                context.checker.followed(self.segment, *txn, work);
                 context.send(self.node(), request.from, Message::HasWork(*txn, *epoch, last_held));
                 Readiness::Ready
             }

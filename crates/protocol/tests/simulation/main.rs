@@ -63,6 +63,7 @@ fn endure_faults(mut world: World, seed: u64) -> Result<World, Violation> {
 #[derive(Debug, Default)]
 struct Totals {
     seeds: u64,
+    failed: Vec<u64>,
     commits: u64,
     reads: u64,
     changes_of_membership: u64,
@@ -79,9 +80,13 @@ fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Total
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < end
         {
-            let world = simulate(seed).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
+            let outcome = simulate(seed).inspect_err(|violation| println!("seed {seed}: {}", violation.0));
             let mut totals = totals.lock().unwrap();
             totals.seeds += 1;
+            let Ok(world) = outcome else {
+                totals.failed.push(seed);
+                continue;
+            };
             totals.commits += world.state.commit().0;
             totals.reads += world.checker.reads;
             totals.changes_of_membership += world.state.epoch().0;
@@ -91,6 +96,7 @@ fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Total
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_some))));
     let totals = totals.into_inner().unwrap();
     println!("{totals:?}");
+    assert!(totals.failed.is_empty(), "these seeds failed: {:?}", totals.failed);
     totals
 }
 
