@@ -23,7 +23,7 @@ use crate::written::Written;
 /// on their way from there into the plan.
 const PIECES_HELD: usize = 6;
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
-const FILE_ROUND_FACTOR: u64 = 4;
+pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -31,6 +31,14 @@ pub trait CopySource: Send {
     fn begin(&mut self, options: &CopyOptions, columns: usize) -> impl Future<Output = Result<()>> + Send;
     /// At most [`copy::PIECE_BYTES`]. `None` only when the client says that it is done. A client that vanishes is an error.
     fn next(&mut self) -> impl Future<Output = Result<Option<Bytes>>> + Send;
+}
+
+/// What a load reads.
+pub(crate) enum Input {
+    /// All that its statement names.
+    Whole,
+    /// Only these files, as one round.
+    Files(Vec<LoadFile>),
 }
 
 pub(crate) struct Load<'a> {
@@ -48,8 +56,11 @@ struct Round {
 }
 
 impl Load<'_> {
-    pub async fn read_files(&self) -> Result<Written> {
-        let rounds = self.dispatch.rounds_of_files(self.round_bytes.saturating_mul(FILE_ROUND_FACTOR)).await?;
+    pub async fn read_files(&self, input: Input) -> Result<Written> {
+        let rounds = match input {
+            Input::Whole => self.dispatch.rounds_of_files(self.round_bytes.saturating_mul(FILE_ROUND_FACTOR)).await?,
+            Input::Files(files) => vec![files],
+        };
         let bytes_of = |files: &Vec<LoadFile>| files.iter().map(|file| file.version.bytes).sum::<u64>();
         self.show_progress(|progress| progress.total_bytes = rounds.iter().map(bytes_of).sum());
         let mut written = Written::default();

@@ -118,6 +118,8 @@ pub(crate) struct Copy {
     pub path: Option<String>,
     pub options: Vec<(String, OptionValue)>,
     pub rejects: Option<RejectClause>,
+    /// The table that the option FILE_LOG names. That option is not in `options`.
+    pub file_log: Option<String>,
 }
 
 /// `[LOG ERRORS [INTO table]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
@@ -311,6 +313,11 @@ impl Parsed {
     /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.
     pub fn as_session_statement(&self) -> Option<Statement> {
         if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
+    }
+
+    /// For a load that commits as it goes, the name of the table in which it records its files.
+    pub fn file_log(&self) -> Option<&str> {
+        if let Command::Copy(copy) = self.command() { copy.file_log.as_deref() } else { None }
     }
 
     pub fn is_lock_table(&self) -> bool {

@@ -251,3 +251,55 @@ async fn a_load_of_files_survives_and_redoes_one_round() {
     assert!(retries(&cluster) > 0);
     assert_mirrors_equal_primaries(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_load_with_a_file_log_commits_as_it_goes_and_loads_each_file_once() {
+    const LOAD: &str = "COPY t FROM 'day' (FORMAT csv, FILE_LOG loaded)";
+    let (cluster, session, folder) = cluster_with_folder(4, 1).await;
+    let name = |part: u64| format!("day/{part} it's \\.csv");
+    let write_part = |part: u64| write(&folder, &name(part), csv(part * 100_000..(part + 1) * 100_000));
+    let connect = async || {
+        let session = eventually("a session opens", async || Session::open(&cluster.dsn()).await.ok()).await;
+        session.run("SET ledgerline.load_round_bytes = 1; SET default_transaction_isolation = 'repeatable read'").await;
+        session
+    };
+    let tally = |parts: u64| format!("{0}|{0}|0|{1}", parts * 100_000, parts * 100_000 - 1);
+
+    // A bad file stops the load, and the rounds before it stay.
+    (0..30).for_each(write_part);
+    write(&folder, &name(2), "bad,row\n");
+    assert!(connect().await.error(LOAD).await.starts_with("22P02"));
+    assert_eq!(session.value(TALLY).await, tally(2));
+    write_part(2);
+
+    // So does the loss of every process.
+    let status = cluster.status().await;
+    let loader = connect().await;
+    let strike = async {
+        eventually("more rounds commit", async || session.rows("SELECT 1 FROM loaded HAVING count(*) > 4").await.pop())
+            .await;
+        status.all().kill();
+    };
+    let (outcome, ()) = tokio::join!(loader.try_rows(LOAD), strike);
+    assert!(outcome.is_err(), "the kill came too late");
+    cluster.up().await;
+    let session = connect().await;
+    let parts = session.value("SELECT count(*) FROM loaded").await.parse().unwrap();
+    assert_eq!(session.value(TALLY).await, tally(parts));
+
+    // Two loads at once share the rest between them.
+    let other = connect().await;
+    let (one, another) = tokio::join!(session.execute(LOAD, &[]), other.execute(LOAD, &[]));
+    assert_eq!(one.unwrap() + another.unwrap(), (30 - parts) * 100_000);
+    assert_eq!(session.execute(LOAD, &[]).await.unwrap(), 0);
+    assert_eq!(session.value(TALLY).await, tally(30));
+
+    session.run("CREATE TABLE u (id bigint, note text)").await;
+    assert!(session.error(&LOAD.replace("COPY t", "COPY u")).await.ends_with("loaded into another table, public.t"));
+    write(&folder, &name(3), csv(0..1));
+    assert!(session.error(LOAD).await.ends_with("has changed since it was loaded"));
+    assert!(session.error(&format!("SELECT 1; {LOAD}")).await.starts_with("25001"));
+    assert!(session.error("COPY t FROM STDIN (FILE_LOG loaded)").await.starts_with("42601"));
+    session.run("BEGIN").await;
+    assert!(session.error(LOAD).await.starts_with("25001"));
+}

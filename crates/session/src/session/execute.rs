@@ -87,13 +87,16 @@ impl Session {
             Some(Statement::Commit) => self.commit_block().await,
             // A cancel that came late for the last statement must not leave the client in its transaction.
             Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
-            _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+            _ => match parsed.file_log() {
+                Some(log) => Box::pin(self.load_with_file_log(parsed, log, client)).await,
+                None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+            },
         };
         self.bound_memory = None;
         outcome
     }
 
-    async fn execute_unguarded(
+    pub(super) async fn execute_unguarded(
         &mut self,
         parsed: &Parsed,
         parameters: &[(Value, Type)],
@@ -124,7 +127,7 @@ impl Session {
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
     /// UPDATE that had to wait sees the work of the one that it waited for.
-    async fn resolve(
+    pub(super) async fn resolve(
         &mut self,
         parsed: &Parsed,
         parameters: &[(Value, Type)],

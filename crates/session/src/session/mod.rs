@@ -10,6 +10,7 @@
 mod commit;
 mod environment;
 mod execute;
+mod file_log;
 mod statements;
 
 use std::collections::HashMap;

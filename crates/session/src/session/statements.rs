@@ -12,7 +12,7 @@ use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
 use super::{Cursor, ENTRY_BYTES, Session};
-use crate::copy_in::{CopySource, Load};
+use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
 use crate::transaction::Savepoint;
 use crate::written::Written;
@@ -75,7 +75,7 @@ impl Session {
         }
     }
 
-    fn dispatch(&mut self, query: Query, mut view: ReadView) -> Dispatch {
+    pub(super) fn dispatch(&mut self, query: Query, mut view: ReadView) -> Dispatch {
         // A statement that is a transaction by itself is mirrored by its commit, and would gain only a moment.
         let is_alone = self.status() == Status::Idle && !self.script_has_several && view.work.statements.is_empty();
         view.is_mirrored = !is_alone && self.settings.mirrors_statements();
@@ -120,7 +120,10 @@ impl Session {
                 self.handle().activity().begin_copy(CopyKind::ToClient, None);
                 Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
             }
-            Statement::Write(write @ Write { verb: WriteVerb::CopyIn(_), .. }) => self.load(write, view, client).await,
+            Statement::Write(write @ Write { verb: WriteVerb::CopyIn(_), .. }) => {
+                let rows = self.load(write, view, Input::Whole, client).await?;
+                Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
+            }
             Statement::Write(write) => Ok(self.write(write, view).await?.0),
             Statement::Define { tag, changes } => {
                 self.change_catalog(&view, changes)?;
@@ -175,7 +178,14 @@ impl Session {
         Ok((outcome, finished))
     }
 
-    async fn load(&mut self, write: Write, view: ReadView, client: &mut impl CopySource) -> Result<Outcome> {
+    /// Returns the number of rows.
+    pub(super) async fn load(
+        &mut self,
+        write: Write,
+        view: ReadView,
+        input: Input,
+        client: &mut impl CopySource,
+    ) -> Result<u64> {
         let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, .. } = write else {
             return Err(SqlError::internal("only a COPY is a load"));
         };
@@ -192,14 +202,14 @@ impl Session {
             load.read_client(client).await?
         } else {
             self.handle().activity().begin_copy(CopyKind::FromFiles, Some(table.id));
-            load.read_files().await?
+            load.read_files(input).await?
         };
         drop(dispatch);
         if let Some(policy) = &copy.rejects {
             self.settle_rejects(policy, &written)?;
         }
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
-        Ok(Outcome::Done(Tag::Counted("COPY").spell(written.rows)))
+        Ok(written.rows)
     }
 
     /// Only here is it known how many rows all the segments together left out of a load.

@@ -63,7 +63,14 @@ impl Lowering<'_> {
             None => CopyRows::OutOfQuery(Box::new(self.query_within("COPY", required(&copy.query)?)?)),
         };
         let path = (!is_client).then(|| copy.filename.clone());
-        Ok(Command::Copy(Copy { rows, path, options: option_values(&copy.options)?, rejects }))
+        let (logs, options): (Vec<_>, _) =
+            option_values(&copy.options)?.into_iter().partition(|(name, _)| name == "file_log");
+        let file_log = match &logs[..] {
+            [] => None,
+            [(_, OptionValue::One(log))] if path.is_some() => Some(log.clone()),
+            _ => return Err(syntax_error("FILE_LOG takes the name of one table, and is only for loading files")),
+        };
+        Ok(Command::Copy(Copy { rows, path, options, rejects, file_log }))
     }
 
     pub(super) fn comment(&self, comment: &raw::CommentStmt) -> Result<Command> {
