@@ -56,8 +56,20 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
     } else {
         cell
     };
+    if let Cell::Text(text) = &cell {
+        return push_text(text, array);
+    }
     push_value(&cell.into_value(element)?, element.layout(), array);
     check_size(array.len())
+}
+
+/// Adds an element to an array of text.
+#[inline]
+pub(crate) fn push_text(text: &str, array: &mut Vec<u8>) -> Result<()> {
+    check_size(array.len() + text.len() + 2)?;
+    array.push(PRESENT);
+    push_string(text.as_bytes(), array);
+    Ok(())
 }
 
 pub(crate) fn collect<'a>(cells: impl IntoIterator<Item = Result<Cell<'a>>>, element: Type) -> Result<Cell<'static>> {
@@ -109,6 +121,7 @@ fn in_float_order(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
+#[inline]
 fn push_string(bytes: &[u8], out: &mut Vec<u8>) {
     for part in bytes.split_inclusive(|&byte| byte == 0) {
         out.extend_from_slice(part);
@@ -166,16 +179,47 @@ impl<'a> Elements<'a> {
 impl<'a> Iterator for Elements<'a> {
     type Item = &'a [u8];
 
+    #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
         let length = match (*self.rest.first()?, self.width) {
             (ABSENT, _) => 1,
             (_, Some(width)) => 1 + width,
-            (_, None) => 1 + memchr::memchr_iter(0, self.rest).find(|&at| self.rest.get(at + 1) != Some(&ESCAPE))?,
+            (_, None) => {
+                let mut length = 1 + first_zero(self.rest)?;
+                while self.rest.get(length) == Some(&ESCAPE) {
+                    length += 1 + first_zero(&self.rest[length..])?;
+                }
+                length
+            }
         };
         self.rest.split_off(..length)
     }
+
+    /// Without NULLs and escapes there is a zero for each string, and those can be counted many at a time.
+    fn count(self) -> usize {
+        let is_plain = self.width.is_none() && memchr::memchr2(ABSENT, ESCAPE, self.rest).is_none();
+        if is_plain { memchr::memchr_iter(0, self.rest).count() } else { self.fold(0, |count, _| count + 1) }
+    }
 }
 
+/// Most elements are short, so their first bytes are tested together, without a call.
+#[inline]
+fn first_zero(bytes: &[u8]) -> Option<usize> {
+    const ONES: u128 = u128::MAX / 255;
+    let Some(&first) = bytes.first_chunk() else { return bytes.iter().position(|&byte| byte == 0) };
+    let first = u128::from_le_bytes(first);
+    match first.wrapping_sub(ONES) & !first & ONES << 7 {
+        0 => memchr::memchr(0, bytes),
+        zeros => Some(zeros.trailing_zeros() as usize / 8),
+    }
+}
+
+/// The UTF-8 of an element of text that is not NULL.
+pub(crate) fn text_bytes(element: &[u8]) -> &[u8] {
+    &element[1..element.len() - 1]
+}
+
+#[inline]
 pub(crate) fn is_null(element: &[u8]) -> bool {
     element == [ABSENT]
 }
@@ -196,7 +240,10 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
             Interval { months, days, micros: integer(&bytes[8..]) as i64 }.into()
         }
         _ if let Type::Char(Some(_)) = ty => without_padding(String::from_utf8_lossy(&bytes[..bytes.len() - 1])).into(),
-        Layout::Text => String::from_utf8_lossy(&bytes[..bytes.len() - 1]).into(),
+        Layout::Text => match str::from_utf8(text_bytes(element)) {
+ Ok(text) => text.into(),
+ Err(_) => String::from_utf8_lossy(text_bytes(element)).into(),
+},
         Layout::Bytes => {
             let is_escape = |at: usize| at > 0 && bytes[at - 1] == 0;
             (0..bytes.len() - 1).filter(|&at| !is_escape(at)).map(|at| bytes[at]).collect::<Vec<u8>>().into()

@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use model::{Result, Type};
 
 use crate::array::{self, Elements, element_of};
-use crate::vector::cell::{Builder, Cell};
+use crate::vector::cell::{Builder, Cell, Written, append};
 
 pub struct Unnester {
     arrays: BinaryArray,
@@ -34,7 +34,12 @@ impl Unnester {
             let mut rest = Elements::like(&array[self.passed_bytes..], element_type);
             let element = rest.nth(place - self.passed);
             (self.passed, self.passed_bytes) = (place + 1, array.len() - rest.bytes().len());
-            column.push(&element.map_or(Cell::Null, |element| array::cell(element, element_type)))?;
+            match element {
+                Some(element) if element_type == Type::Text && !array::is_null(element) => {
+                    column.write(|out| append(out, array::text_bytes(element)).map(|()| Written::Value))?;
+                }
+                _ => column.push(&element.map_or(Cell::Null, |element| array::cell(element, element_type)))?,
+            }
         }
         Ok(column.finish())
     }

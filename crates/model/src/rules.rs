@@ -220,6 +220,8 @@ pub enum Rule {
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.
     VectorizedKernels,
+    /// Computes an expression once for each batch, however often an operator uses it.
+    CommonSubexpressions,
     /// Evaluates a branch for all rows when picking out its own would cost more.
     SpeculativeEvaluation,
     /// Evaluates a function of one text column once for each entry of its dictionary.

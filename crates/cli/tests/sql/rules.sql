@@ -445,6 +445,10 @@ SELECT tag, id FROM fact WHERE id < 2000 ORDER BY tag, id;
 SELECT id + low FROM dim;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
+-- fires: common_subexpressions
+SELECT CASE WHEN b > 0 THEN a / b END, CASE WHEN b > 1 THEN a / b + 1 END, a * 3, CASE WHEN a > 3 THEN md5((a * 3)::text) END FROM tiny;
+-- does not fire: common_subexpressions
+SELECT count(*) > 0 FROM fact WHERE random() + id <> random() + id;
 -- fires: speculative_evaluation
 SELECT sum(CASE WHEN d <> 0 THEN k / d END) FROM fact;
 -- does not fire: speculative_evaluation

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use expr::{Column, Context, Evaluator, Expr};
+use expr::{Column, Context, Evaluator, EvaluatorList, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
 use model::{Batch, Result, Value};
@@ -85,27 +85,34 @@ enum Made {
     Passed(usize),
     /// Passed, but not for the first time, so it makes the rows wider.
     Repeated(usize),
-    Computed(Evaluator),
+    /// By the expression at this position of the list.
+    Computed(usize),
 }
 
 pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
     let mut is_passed = vec![false; available.len()];
+    let mut computed = Vec::new();
     let compile = |column: &Column| {
         let source = match exprs.iter().find(|(defined, _)| defined.id == column.id) {
             None => position(column.id, &available)?,
             Some((_, Expr::Column(source))) => position(source.id, &available)?,
-            Some((_, expr)) => return Evaluator::new(expr, &available, context).map(Made::Computed),
+            Some((_, expr)) => {
+                computed.push(expr);
+                return Ok(Made::Computed(computed.len() - 1));
+            }
         };
         Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
+    let computed = EvaluatorList::new(&computed, &available, context)?;
     Ok(evaluate_all(input, move |batch| {
+        let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();
         let make = |made: &Made| match made {
             Made::Passed(position) => Ok(batch.column(*position).clone()),
             Made::Repeated(position) => size_check.add(batch.column(*position).clone()),
-            Made::Computed(evaluator) => size_check.add(evaluator.evaluate(batch)?),
+            Made::Computed(position) => size_check.add(evaluation.evaluate(*position)?),
         };
         Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))

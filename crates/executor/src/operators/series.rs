@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use expr::{Column, ColumnId, Context, Evaluator, Expr, Unnester};
+use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr, Unnester};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlState, Type, Value};
@@ -28,7 +28,6 @@ pub fn series(
     input: Vec<Rows>,
 ) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
-    let compile = |expr| Evaluator::new(expr, &available, context);
     let wanted: Vec<_> = series.elements.iter().filter(|(column, _)| node.columns.contains(column)).collect();
     let source = |column: &Column| match wanted.iter().position(|(element, _)| element == column) {
         Some(array) => Ok(SeriesOutput::Elements(array)),
@@ -36,13 +35,12 @@ pub fn series(
         None => position(column.id, &available).map(SeriesOutput::Input),
     };
     let ty = series.column.ty;
+    let arrays = wanted.iter().map(|(_, array)| array);
+    let exprs: Vec<_> = [&series.start, &series.stop, &series.step].into_iter().chain(arrays.clone()).collect();
     let generator = Arc::new(Generator {
         ty,
-        bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
-        arrays: wanted
-            .iter()
-            .map(|(_, array)| Ok((compile(array)?, array.ty(), array.columns().is_empty())))
-            .collect::<Result<_>>()?,
+        exprs: EvaluatorList::new(&exprs, &available, context)?,
+        arrays: arrays.map(|array| (array.ty(), array.columns().is_empty())).collect(),
         advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
         sources: node.columns.iter().map(source).collect::<Result<_>>()?,
         share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
@@ -67,11 +65,12 @@ fn add_interval(ty: Type, context: &Context) -> Result<Evaluator> {
 
 struct Generator {
     ty: Type,
-    bounds: [Evaluator; 3],
+    /// The start, the stop and the step, and then the arrays, from which the stop is computed too.
+    exprs: EvaluatorList,
     /// Adds an interval to a timestamp.
     advance: Option<Evaluator>,
-    /// Each with its type, and whether all rows share it.
-    arrays: Vec<(Evaluator, Type, bool)>,
+    /// The type of each, and whether all rows share it.
+    arrays: Vec<(Type, bool)>,
     /// For each output.
     sources: Vec<SeriesOutput>,
     /// This site makes every `.1`th block, from block `.0`.
@@ -105,12 +104,23 @@ struct Pending {
 }
 
 impl Generator {
-    async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
-        let bounds = self.bounds.iter().map(|bound| bound.evaluate(batch)).collect::<Result<Vec<_>>>()?;
-        let unnester = |&(ref array, ty, is_shared): &(Evaluator, Type, bool)| {
-            Ok(Unnester::new(&array.evaluate(&batch.slice(0, if is_shared { 1 } else { batch.rows() }))?, ty))
+    fn bounds_and_arrays(&self, batch: &Batch) -> Result<([ArrayRef; 3], Vec<Unnester>)> {
+        let evaluation = self.exprs.on(batch);
+        let bounds = [evaluation.evaluate(0)?, evaluation.evaluate(1)?, evaluation.evaluate(2)?];
+        let unnester = |(position, &(ty, is_shared))| {
+            let arrays = match is_shared {
+                true => self.exprs.on(&batch.slice(0, 1)).evaluate(position)?,
+                false => evaluation.evaluate(position)?,
+            };
+            Ok(Unnester::new(&arrays, ty))
         };
-        let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
+        let arrays = (bounds.len()..).zip(&self.arrays).map(unnester).collect::<Result<_>>()?;
+        Ok((bounds, arrays))
+    }
+
+    async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
+        let (bounds, mut arrays) = self.bounds_and_arrays(batch)?;
+        let arrays = &mut arrays;
         let repeated =
             |source: &SeriesOutput| if let SeriesOutput::Input(i) = source { Some(batch.column(*i)) } else { None };
         let widest: usize = self.sources.iter().filter_map(repeated).map(|column| widest_value(column)).sum();

@@ -1,6 +1,8 @@
 //! Gives each expression that an operator needs a position in a batch, so that the rest knows only positions.
 
-use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use std::sync::OnceLock;
+
+use expr::{Column, ColumnId, Context, EvaluatorList, Expr};
 use model::{Batch, Result, Type};
 
 use crate::rowset::oversize::{self, BatchSizeCheck};
@@ -10,16 +12,20 @@ pub struct Projection {
     input: Vec<ColumnId>,
     context: Context,
     outputs: Vec<(Expr, ProjectedColumn)>,
+    computed_count: usize,
+    /// Compiled at the first batch, when all of the expressions are known.
+    computed: OnceLock<Result<EvaluatorList>>,
 }
 
 enum ProjectedColumn {
     Input(usize),
-    Computed(Evaluator),
+    /// A position in the list of those that are computed.
+    Computed(usize),
 }
 
 impl Projection {
     pub fn new(input: Vec<ColumnId>, context: &Context) -> Self {
-        Self { input, context: context.clone(), outputs: Vec::new() }
+        Self { input, context: context.clone(), outputs: Vec::new(), computed_count: 0, computed: OnceLock::new() }
     }
 
     /// One whose output starts with these columns, even if some are there twice.
@@ -42,7 +48,11 @@ impl Projection {
     fn append(&mut self, expr: &Expr) -> Result<usize> {
         let source = match expr.as_column().and_then(|column| self.input.iter().position(|&id| id == column.id)) {
             Some(position) => ProjectedColumn::Input(position),
-            None => ProjectedColumn::Computed(Evaluator::new(expr, &self.input, &self.context)?),
+            None => {
+                assert!(self.computed.get().is_none(), "a projection grew after it was first applied");
+                self.computed_count += 1;
+                ProjectedColumn::Computed(self.computed_count - 1)
+            }
         };
         self.outputs.push((expr.clone(), source));
         Ok(self.outputs.len() - 1)
@@ -67,9 +77,14 @@ impl Projection {
 
     fn apply_within(&self, batch: &Batch, size_check: impl Into<Option<BatchSizeCheck>>) -> Result<Batch> {
         let mut size_check = size_check.into();
+        let computed = self.computed.get_or_init(|| {
+            let computed = self.outputs.iter().filter(|(_, source)| matches!(source, ProjectedColumn::Computed(_)));
+            EvaluatorList::new(&computed.map(|(expr, _)| expr).collect::<Vec<_>>(), &self.input, &self.context)
+        });
+        let evaluation = computed.as_ref().map_err(Clone::clone)?.on(batch);
         let columns = self.outputs.iter().map(|(_, source)| match source {
             ProjectedColumn::Input(position) => Ok(batch.column(*position).clone()),
-            ProjectedColumn::Computed(evaluator) => match (evaluator.evaluate(batch)?, &mut size_check) {
+            ProjectedColumn::Computed(position) => match (evaluation.evaluate(*position)?, &mut size_check) {
                 (column, Some(size_check)) => size_check.add(column),
                 (column, None) => Ok(column),
             },

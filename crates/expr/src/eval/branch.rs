@@ -40,10 +40,9 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
     for &position in &node.columns {
         columns[position] = filter.filter(&columns[position])?;
     }
-    let datum = run(
-        node,
-        &Input { columns: &columns, rows: count, may_speculate: input.may_speculate && !speculates, ..*input },
-    )?;
+    let known = &input.known.picked_by(&filter);
+    let may_speculate = input.may_speculate && !speculates;
+    let datum = run(node, &Input { columns: &columns, rows: count, known, may_speculate, ..*input })?;
     if datum.is_scalar() {
         return Ok(datum);
     }

@@ -14,6 +14,7 @@ use model::{Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
 use super::dictionary::{MAX_TABLE_BYTES, Table};
+use super::sharing::Known;
 use super::{Input, Node};
 use crate::functions::{Meaning, Overload, resolved};
 use crate::time::DATES;
@@ -126,7 +127,7 @@ impl PerDay {
     }
 
     fn apply(&self, dates: ArrayRef, input: &Input) -> Result<Datum> {
-        self.function.evaluate(&Input { rows: dates.len(), columns: &[dates], ..*input })
+        self.function.evaluate(&Input { rows: dates.len(), columns: &[dates], known: &Known::default(), ..*input })
     }
 
     /// One that covers these days, if there is one or it is time to make it.

@@ -15,6 +15,7 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
+use super::sharing::Known;
 use super::{Input, Node};
 use crate::Expr;
 use crate::vector::Datum;
@@ -100,7 +101,8 @@ impl PerValue {
     fn apply(&self, values: &ArrayRef, input: &Input) -> Result<Datum> {
         let mut columns = input.columns.to_vec();
         columns[self.column] = values.clone();
-        let results = self.function.evaluate(&Input { columns: &columns, rows: values.len(), ..*input })?;
+        let known = &Known::default();
+        let results = self.function.evaluate(&Input { columns: &columns, rows: values.len(), known, ..*input })?;
         Ok(Datum::new(flatten(&results.into_array(values.len())?)?, values.len() == 1))
     }
 

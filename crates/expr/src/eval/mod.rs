@@ -10,6 +10,7 @@ mod branch;
 mod days;
 mod dictionary;
 mod membership;
+mod sharing;
 mod system_function;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
 use self::days::PerDay;
 use self::dictionary::PerValue;
 use self::membership::Set;
+use self::sharing::{Known, Repeated};
 use self::system_function::SystemFunctionCall;
 use crate::context::Clock;
 use crate::functions::call::Call;
@@ -33,26 +35,17 @@ use crate::vector::{Datum, all_or_none, comparison};
 use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
-pub struct Evaluator {
-    root: Node,
-    rules: Rules,
-}
+pub struct Evaluator(EvaluatorList);
 
 impl Evaluator {
     /// `input` names the columns of the batches to come.
     pub fn new(expr: &Expr, input: &[ColumnId], context: &Context) -> Result<Self> {
-        let compiler = Compiler { input, clock: &Clock::new(context)?, per_value: true };
-        Ok(Self { root: memory::refusable(|| compiler.compile(expr))?, rules: context.rules.clone() })
+        EvaluatorList::new(&[expr], input, context).map(Self)
     }
 
     /// Fails with 53200 if the text that it makes is too much for one batch; fewer rows may then succeed.
     pub fn evaluate(&self, batch: &Batch) -> Result<ArrayRef> {
-        if batch.rows() == 0 {
-            return Ok(new_empty_array(&self.root.ty.layout().data_type()));
-        }
-        memory::refusable(|| {
-            self.root.evaluate(&Input::new(batch.columns(), batch.rows(), &self.rules))?.into_array(batch.rows())
-        })
+        self.0.on(batch).evaluate(0)
     }
 
     /// The rows for which a boolean expression is true.
@@ -60,8 +53,53 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(BooleanBuffer::new_unset(0));
         }
-        let passed = memory::refusable(|| self.root.test(&Input::new(batch.columns(), batch.rows(), &self.rules)))?;
+        let passed = memory::refusable(|| self.0.roots[0].test(&self.0.on(batch).input()))?;
         Ok(passed.rows_that_are(true, batch.rows()))
+    }
+}
+
+/// Several expressions of the same columns, which compute what they have in common once.
+pub struct EvaluatorList {
+    roots: Vec<Node>,
+    rules: Rules,
+}
+
+impl EvaluatorList {
+    pub fn new(exprs: &[&Expr], input: &[ColumnId], context: &Context) -> Result<Self> {
+        let clock = &Clock::new(context)?;
+        let rules = context.rules.clone();
+        let roots = memory::refusable(|| {
+            let repeated =
+                &if rules.is_enabled(Rule::CommonSubexpressions) { Repeated::among(exprs) } else { Repeated::default() };
+            Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
+        })?;
+        Ok(Self { roots, rules })
+    }
+
+    pub fn on<'a>(&'a self, batch: &'a Batch) -> Evaluation<'a> {
+        Evaluation { list: self, batch, known: Known::default() }
+    }
+}
+
+/// A list's work on one batch.
+pub struct Evaluation<'a> {
+    list: &'a EvaluatorList,
+    batch: &'a Batch,
+    known: Known<'a>,
+}
+
+impl Evaluation<'_> {
+    /// As [`Evaluator::evaluate`], for the expression at this position of the list.
+    pub fn evaluate(&self, position: usize) -> Result<ArrayRef> {
+        let root = &self.list.roots[position];
+        match self.batch.rows() {
+            0 => Ok(new_empty_array(&root.ty.layout().data_type())),
+            rows => memory::refusable(|| root.evaluate(&self.input())?.into_array(rows)),
+        }
+    }
+
+    fn input(&self) -> Input<'_> {
+        Input::new(self.batch.columns(), self.batch.rows(), &self.known, &self.list.rules)
     }
 }
 
@@ -76,8 +114,8 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
     }
     memory::checkpoint();
     memory::refusable(|| {
-        let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
-        Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1, &clock.rules))?.array(), 0))
+        let node = Compiler { input: &[], clock, repeated: &Repeated::default(), per_value: false }.compile(expr)?;
+        Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1, &Known::default(), &clock.rules))?.array(), 0))
     })
 }
 
@@ -86,6 +124,7 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
 struct Input<'a> {
     columns: &'a [ArrayRef],
     rows: usize,
+    known: &'a Known<'a>,
     /// Whether a branch may be tried on rows that do not reach it.
     may_speculate: bool,
     /// The bytes of operands that the nodes above have computed and still hold.
@@ -94,8 +133,8 @@ struct Input<'a> {
 }
 
 impl<'a> Input<'a> {
-    fn new(columns: &'a [ArrayRef], rows: usize, rules: &'a Rules) -> Self {
-        Self { columns, rows, may_speculate: true, held: 0, rules }
+    fn new(columns: &'a [ArrayRef], rows: usize, known: &'a Known<'a>, rules: &'a Rules) -> Self {
+        Self { columns, rows, known, may_speculate: true, held: 0, rules }
     }
 
     /// Counts what a node gave, which is being kept while its siblings are evaluated.
@@ -121,6 +160,8 @@ struct Node {
     columns: BTreeSet<usize>,
     /// Whether it takes about a nanosecond a row or less, so that skipping rows would cost more than it saves.
     is_cheap: bool,
+    /// Its number, if it is one of the [`Repeated`] expressions.
+    shared_as: Option<usize>,
 }
 
 enum Kind {
@@ -145,6 +186,14 @@ enum Kind {
 
 impl Node {
     fn evaluate(&self, input: &Input) -> Result<Datum> {
+        let Some(number) = self.shared_as else { return self.compute(input) };
+        if let Some(datum) = input.known.get(number)? {
+            return Ok(datum);
+        }
+        self.compute(input).inspect(|datum| input.known.keep(number, datum))
+    }
+
+    fn compute(&self, input: &Input) -> Result<Datum> {
         match &self.kind {
             Kind::Column(position) => Ok(Datum::rows(input.columns[*position].clone())),
             Kind::Literal(array) => Ok(Datum::new(array.clone(), true)),
@@ -222,7 +271,7 @@ impl Kind {
             Kind::InList(_, Some(_), _) | Kind::SystemFunctionCall(..) => false,
             _ => children.iter().all(is_plain),
         };
-        Node { kind: self, ty, columns, is_cheap }
+        Node { kind: self, ty, columns, is_cheap, shared_as: None }
     }
 }
 
@@ -230,6 +279,7 @@ impl Kind {
 struct Compiler<'a> {
     input: &'a [ColumnId],
     clock: &'a Clock,
+    repeated: &'a Repeated<'a>,
     /// Whether to look for parts that can be run on a dictionary's values, or on a calendar's days.
     per_value: bool,
 }
@@ -267,6 +317,15 @@ impl Compiler<'_> {
     }
 
     fn compile(&self, expr: &Expr) -> Result<Node> {
+        let mut node = self.compile_unshared(expr)?;
+        if let Some(number) = self.repeated.number_of(expr) {
+            self.clock.rules.record(Rule::CommonSubexpressions);
+            node.shared_as = Some(number);
+        }
+        Ok(node)
+    }
+
+    fn compile_unshared(&self, expr: &Expr) -> Result<Node> {
         let rules = &self.clock.rules;
         if self.per_value && rules.is_enabled(Rule::DictionaryEvaluation) && dictionary::suits(expr) {
             let function = Compiler { per_value: false, ..*self }.compile(expr)?;

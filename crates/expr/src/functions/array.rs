@@ -7,11 +7,12 @@ use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Result, Type};
 
 use super::call::Row;
-use super::{ANY, ANY_ARRAY, Meaning, Overload, function, ok};
+use super::string::{fields, finder};
+use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
 use crate::value_formats::text;
-use crate::vector::cell::{Cell, check_size};
+use crate::vector::cell::{Cell, Written, append, check_size};
 use crate::{CompareOp, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[
@@ -66,8 +67,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls(),
     function(">any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Gt)).sees_nulls(),
     function(">=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::GtEq)).sees_nulls(),
-    function("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string).optional(1).sees_nulls(),
-    function("string_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, from_string).optional(1).sees_nulls(),
+    writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string).optional(1).sees_nulls(),
+    writer("string_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, from_string).optional(1).sees_nulls(),
     // A record's fields are held as arrays of one element, end to end.
     function("(numbered)", &[ANY_ARRAY, Int8], ANY, |r| {
         let mut record = r.bytes(0).to_vec();
@@ -92,7 +93,7 @@ const fn making(overload: Overload) -> Overload {
 }
 
 fn or_empty(r: Row<'_>, position: usize) -> &[u8] {
-    if r.cell(position) == Cell::Null { &[] } else { r.bytes(position) }
+    if r.is_null(position) { &[] } else { r.bytes(position) }
 }
 
 fn elements(r: Row<'_>, position: usize) -> Elements<'_> {
@@ -206,33 +207,37 @@ fn any(r: Row, op: CompareOp) -> Result<Cell> {
 }
 
 fn optional_text(r: Row<'_>, position: usize) -> Option<&str> {
-    (position < r.count() && r.cell(position) != Cell::Null).then(|| r.text(position))
+    (position < r.count() && !r.is_null(position)).then(|| r.text(position))
 }
 
-fn to_string(r: Row<'_>) -> Result<Cell<'_>> {
-    let Some(delimiter) = optional_text(r, 1).filter(|_| r.cell(0) != Cell::Null) else { return Ok(Cell::Null) };
-    let element = element_of(r.ty(0));
-    let spell = |cell| match cell {
-        Cell::Null => optional_text(r, 2).map(str::to_owned),
-        _ => Some(text::to_string(&cell, element, r.zone())),
-    };
-    let mut result = String::new();
-    for (position, item) in elements(r, 0).cells().filter_map(spell).enumerate() {
-        result.extend([if position > 0 { delimiter } else { "" }, &item]);
-        check_size(result.len())?;
+fn to_string(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    let Some(delimiter) = optional_text(r, 1).filter(|_| !r.is_null(0)) else { return Ok(Written::Null) };
+    let ty = element_of(r.ty(0));
+    let null = optional_text(r, 2);
+    for (position, element) in elements(r, 0).filter(|element| null.is_some() || !is_null(element)).enumerate() {
+        if position > 0 {
+            append(out, delimiter)?;
+        }
+        match null.filter(|_| is_null(element)) {
+            Some(null) => append(out, null)?,
+            None if ty == Text => append(out, array::text_bytes(element))?,
+            None => text::append(&array::cell(element, ty), ty, r.zone(), out)?,
+        }
     }
-    ok(result)
+    WRITTEN
 }
 
-fn from_string(r: Row<'_>) -> Result<Cell<'_>> {
-    let Some(text) = optional_text(r, 0) else { return Ok(Cell::Null) };
-    let item = |item| ok(Some(item).filter(|&item| Some(item) != optional_text(r, 2)));
+fn from_string(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    let Some(text) = optional_text(r, 0) else { return Ok(Written::Null) };
+    let null = optional_text(r, 2);
+    let mut push = |item| if Some(item) == null { array::push(Cell::Null, Text, out) } else { array::push_text(item, out) };
     match optional_text(r, 1) {
-        _ if text.is_empty() => ok(Vec::new()),
-        None => array::collect(text.split_inclusive(|_| true).map(item), Text),
-        Some("") => array::collect([item(text)], Text),
-        Some(delimiter) => array::collect(text.split(delimiter).map(item), Text),
+        _ if text.is_empty() => {}
+        None => text.split_inclusive(|_| true).try_for_each(push)?,
+        Some("") => push(text)?,
+        Some(_) => fields(text, &*finder(r)?).try_for_each(push)?,
     }
+    WRITTEN
 }
 
 fn field(r: Row<'_>, position: usize) -> Result<Cell<'_>> {

@@ -9,7 +9,7 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, Type};
 use parking_lot::Mutex;
 
-use super::Overload;
+use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
@@ -97,8 +97,12 @@ impl Call {
         for row in 0..rows {
             if checks_nulls && views.iter().any(|view| view.is_null(row)) {
                 results.push_null()?;
-            } else {
-                results.push(&(overload.definition)(Row { call: self, args: &views, row })?)?;
+                continue;
+            }
+            let row = Row { call: self, args: &views, row };
+            match overload.definition {
+                Definition::Returns(compute) => results.push(&compute(row)?)?,
+                Definition::Writes(write) => results.write(|out| write(row, out))?,
             }
         }
         Ok(Datum::new(results.finish(), scalar))
@@ -177,6 +181,10 @@ impl<'a> Row<'a> {
 
     pub fn zone(self) -> &'a Zone {
         &self.call.clock.zone
+    }
+
+    pub fn is_null(self, position: usize) -> bool {
+        self.args[position].is_null(self.row)
     }
 
     pub fn cell(self, position: usize) -> Cell<'a> {

@@ -1,12 +1,12 @@
 //! What casts compute. Which of them are allowed where is the business of `typing`.
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef, AsArray};
 use model::{Interval, Layout, Numeric, Result, Type};
 
 use super::call::{Call, Row};
 use super::decimal::by_numerics;
 use super::string::build_text;
-use super::{ANY, Overload, function, ok};
+use super::{ANY, Overload, WRITTEN, function, ok};
 use crate::array::{self, Elements};
 use crate::context::Clock;
 use crate::errors::out_of_range;
@@ -17,7 +17,7 @@ use crate::time::{self, DAY};
 use crate::value_formats::{fit_text, internal_char, text};
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View};
-use crate::vector::loops::map;
+use crate::vector::loops::{array_of, map};
 use crate::{is_lossless_cast, reg};
 
 pub const EXPLICIT: Overload =
@@ -118,7 +118,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             _ => Err(out_of_range(to)),
         },
         (Cell::Float(value), Decimal { .. } | Numeric) => {
-            ok(digits::from_float(value, if from == Float4 { 6 } else { 15 }, fixed_scale_of(to))?)
+            ok(digits::from_float(value, trusted_digits(from), fixed_scale_of(to))?)
         }
         (Cell::Numeric(value), Int2 | Int4 | Int8) => {
             ok(i64::try_from(numeric::round(value, 0, Rounding::Nearest)?.mantissa).map_err(|_| out_of_range(to))?)
@@ -129,6 +129,10 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
         (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
         (value, _) => Ok(value),
     }
+}
+
+fn trusted_digits(float: Type) -> usize {
+    if float == Type::Float4 { 6 } else { 15 }
 }
 
 fn to_oid(value: i64, from: Type) -> Result<u32> {
@@ -158,10 +162,30 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let to = call.ty;
     match (from, to) {
         (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
+        (Type::Float4 | Type::Float8, Type::Numeric | Type::Decimal { .. }) => by_numerics(call, args, |args, row| {
+            digits::from_float(args[0].float(row), trusted_digits(from), fixed_scale_of(to))
+        }),
+        (Type::Float8, Type::Int4) => map(arg, |value: f64| {
+            let whole = value.round_ties_even();
+            (whole as i32, !(i32::MIN.into()..=i32::MAX.into()).contains(&whole))
+        }),
+        (Type::Float8, Type::Int8) => map(arg, |value: f64| {
+            let whole = value.round_ties_even();
+            (whole as i64, !(i64::MIN as f64..i64::MAX as f64).contains(&whole))
+        }),
+        (Type::Bool, Type::Int4) => {
+            let truths = arg.array().as_boolean();
+            Some(array_of(truths.values().iter().map(i32::from).collect(), truths.nulls().cloned()))
+        }
         _ if to.is_exact_number() => convert_exact(arg, from, to),
         (_, Type::Text) if from.is_integer() => {
             let integers = View::new(arg.array(), from, false);
             build_text(args, |row, results| results.push_text(itoa::Buffer::new().format(integers.int(row))))
+        }
+        (_, Type::Text | Type::Varchar(None)) if from == Type::Uuid || from != Type::Bool && from.layout().width().is_some() => {
+            let values = View::new(arg.array(), from, false);
+            let write = |row, out: &mut Vec<u8>| text::append(&values.cell(row), from, &call.clock.zone, out).and(WRITTEN);
+            build_text(args, |row, results| results.write(|out| write(row, out)))
         }
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),
         (_, Type::Float8) => {

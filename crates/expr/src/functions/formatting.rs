@@ -5,20 +5,20 @@ use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Tim
 
 use super::call::{Compiled, Row};
 use super::string::spelled;
-use super::{ANY, Overload, function, ok};
+use super::{ANY, Overload, WRITTEN, function, ok, writer};
 use crate::numeric::{Rounding, divide_rounding, round};
 use crate::template::datetime::{Fields, Template};
 use crate::template::{number, read_datetime};
 use crate::time::zone::Zone;
 use crate::time::{self, checked_date};
-use crate::vector::cell::{Cell, check_size};
+use crate::vector::cell::{Cell, Written, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("to_char", &[Timestamp, Text], Text, |r| timestamp_to_char(r, None)),
-    function("to_char", &[TimestampTz, Text], Text, |r| timestamp_to_char(r, Some(r.zone()))),
-    function("to_char", &[Interval, Text], Text, |r| match r.text(1) {
-        "" => Ok(Cell::Null),
-        _ => ok(template(r)?.write(&Fields::of_interval(r.interval(0)))?),
+    writer("to_char", &[Timestamp, Text], Text, |r, out| timestamp_to_char(r, None, out)),
+    writer("to_char", &[TimestampTz, Text], Text, |r, out| timestamp_to_char(r, Some(r.zone()), out)),
+    writer("to_char", &[Interval, Text], Text, |r, out| match r.text(1) {
+        "" => Ok(Written::Null),
+        _ => template(r)?.write(&Fields::of_interval(r.interval(0)), out).and(WRITTEN),
     }),
     function("to_date", &[Text, Text], Date, |r| {
         ok(checked_date(read_datetime::read(r.text(0), &*template(r)?)?.days)?)
@@ -69,11 +69,12 @@ fn picture(r: Row<'_>) -> Result<Compiled<'_, number::Picture>> {
     r.call.compiled(&[1], || number::Picture::new(r.text(1)))
 }
 
-fn timestamp_to_char<'a>(r: Row<'a>, zone: Option<&Zone>) -> Result<Cell<'a>> {
+fn timestamp_to_char(r: Row, zone: Option<&Zone>, out: &mut Vec<u8>) -> Result<Written> {
     if r.text(1).is_empty() || !time::is_finite(r.int(0)) {
-        return Ok(Cell::Null);
+        return Ok(Written::Null);
     }
-    ok(template(r)?.write(&Fields::of_timestamp(r.int(0), zone))?)
+    template(r)?.write(&Fields::of_timestamp(r.int(0), zone), out)?;
+    WRITTEN
 }
 
 /// The first argument, cast to text.

@@ -50,6 +50,8 @@ struct Pattern {
     /// Such a pattern matches nothing. As in PostgreSQL, it is an error only if matching reaches the escape, and
     /// `parts` match the texts for which it would.
     ends_in_escape: bool,
+    /// The longest run of plain characters in a part that may be anywhere.
+    required: Option<Finder<'static>>,
 }
 
 enum Part {
@@ -63,6 +65,16 @@ impl Part {
         match chars.iter().copied().collect::<Option<String>>() {
             Some(exact) => Part::Exact(Box::new(Finder::new(&exact).into_owned())),
             None => Part::Wild(chars),
+        }
+    }
+
+    fn longest_literal(&self) -> Vec<u8> {
+        match self {
+            Part::Exact(exact) => exact.needle().to_vec(),
+            Part::Wild(chars) => {
+                let longest = chars.split(Option::is_none).max_by_key(|run| run.len()).unwrap_or_default();
+                longest.iter().flatten().collect::<String>().into_bytes()
+            }
         }
     }
 
@@ -99,6 +111,9 @@ impl Part {
     fn skip_past<'t>(&self, text: &'t str) -> Option<&'t str> {
         match self {
             Part::Exact(exact) => Some(&text[exact.find(text.as_bytes())? + exact.needle().len()..]),
+            Part::Wild(wanted) if let Some(first) = wanted[0] => {
+                text.match_indices(first).find_map(|(start, _)| self.strip_from_start(&text[start..]))
+            }
             Part::Wild(_) => text.char_indices().find_map(|(start, _)| self.strip_from_start(&text[start..])),
         }
     }
@@ -132,7 +147,10 @@ impl Pattern {
             parts.push(Part::new(std::mem::take(&mut part)));
         }
         parts.push(Part::new(part));
-        Ok(Self { parts, ends_in_escape })
+        let middle = parts.get(1..parts.len() - 1).unwrap_or_default();
+        let longest = middle.iter().map(Part::longest_literal).max_by_key(Vec::len);
+        let required = longest.filter(|literal| !literal.is_empty()).map(|literal| Finder::new(&literal).into_owned());
+        Ok(Self { parts, ends_in_escape, required })
     }
 
     #[inline]
@@ -146,9 +164,7 @@ impl Pattern {
 
     /// One search through all the rows' bytes is far quicker than one for each row, and rules most of them out.
     fn match_all(&self, texts: &StringArray) -> BooleanBuffer {
-        let middle = self.parts.get(1..self.parts.len() - 1).unwrap_or_default();
-        let exact = middle.iter().filter_map(|part| if let Part::Exact(exact) = part { Some(exact) } else { None });
-        let Some(longest) = exact.max_by_key(|exact| exact.needle().len()) else {
+        let Some(longest) = &self.required else {
             return BooleanBuffer::collect_bool(texts.len(), |row| self.matches(texts.value(row)));
         };
         let offsets = texts.value_offsets();

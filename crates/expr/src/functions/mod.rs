@@ -17,6 +17,7 @@ mod json;
 mod like;
 mod math;
 pub(crate) mod moments;
+mod positions;
 mod regex;
 mod regex_dialect;
 mod released;
@@ -35,7 +36,7 @@ pub use self::formatting::quote_identifier;
 use crate::Expr;
 use crate::system::Signature;
 use crate::vector::Datum;
-use crate::vector::cell::Cell;
+use crate::vector::cell::{Cell, Written};
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
@@ -62,7 +63,19 @@ pub(crate) const ANY: Type = Type::Unknown;
 /// As a parameter: any array. The function's other such arrays, and its [`ANY`]s, get the same type of element.
 pub(crate) const ANY_ARRAY: Type = Type::Array(Element::ANY);
 
-type Definition = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
+/// What a function computes for one row.
+#[derive(Clone, Copy)]
+pub(crate) enum Definition {
+    Returns(Returner),
+    Writes(Writer),
+}
+
+type Returner = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
+
+/// Appends a new text or array to the bytes of the rows before it, so that no row allocates.
+type Writer = fn(Row, &mut Vec<u8>) -> Result<Written>;
+
+const WRITTEN: Result<Written> = Ok(Written::Value);
 
 /// The same function for whole arrays, of which at least one is not a scalar. `None` leaves the batch to the definition.
 type Kernel = fn(&Call, &[Datum]) -> Option<ArrayRef>;
@@ -138,7 +151,15 @@ pub(crate) struct Overload {
     pub meaning: Option<Meaning>,
 }
 
-const fn function(names: &'static str, parameters: &'static [Type], returns: Type, definition: Definition) -> Overload {
+const fn function(names: &'static str, parameters: &'static [Type], returns: Type, compute: Returner) -> Overload {
+    overload(names, parameters, returns, Definition::Returns(compute))
+}
+
+const fn writer(names: &'static str, parameters: &'static [Type], returns: Type, write: Writer) -> Overload {
+    overload(names, parameters, returns, Definition::Writes(write))
+}
+
+const fn overload(names: &'static str, parameters: &'static [Type], returns: Type, definition: Definition) -> Overload {
     Overload {
         names,
         parameters,

@@ -18,13 +18,13 @@ use regex_automata::{Anchored, Input, MatchKind};
 
 use super::call::{Call, Compiled, Row};
 use super::like::{negated, subject};
-use super::regex_dialect::{Dialect, from_similar, invalid, pop};
+use super::regex_dialect::{Dialect, from_similar, invalid};
 use super::string::split;
-use super::submatch::{Part, Subject};
-use super::{Meaning, Overload, function, ok};
+use super::submatch::{Groups, Part, Subject};
+use super::{Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array;
 use crate::vector::Datum;
-use crate::vector::cell::{Cell, check_size};
+use crate::vector::cell::{Written, append};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?))
@@ -46,14 +46,14 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
         .optional(1),
-    function("regexp_replace", &[Text, Text, Text, Text], Text, |r| replace(r, 3, 0, None)).optional(1),
-    function("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r| {
+    writer("regexp_replace", &[Text, Text, Text, Text], Text, |r, out| replace(r, 3, 0, None, out)).optional(1),
+    writer("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r, out| {
         let nth = (r.count() > 4).then(|| at_least(r, 4, 0, "n")).transpose()?;
-        replace(r, 5, start(r, 3)?, nth)
+        replace(r, 5, start(r, 3)?, nth, out)
     })
     .optional(2),
-    function("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
-    function("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
+    writer("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
+    writer("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
         ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
     })
@@ -81,7 +81,7 @@ const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
 struct Pattern {
     first: Regex,
     /// The engine prefers the first alternative that matches, and POSIX the longest. This lengthens a match.
-    /// `None` if the pattern prefers its shortest match.
+    /// `None` if the pattern prefers its shortest match, or if the first is sure to be the longest.
     longest: Option<Regex>,
     parts: Part,
     is_global: bool,
@@ -128,7 +128,8 @@ impl Pattern {
         let first = build(MatchKind::LeftmostFirst)?;
         let parts = Part::parse(&translated, &syntax);
         let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
-        let longest = (!parts.prefers_shortest()).then(|| build(MatchKind::All)).transpose()?;
+        let may_lengthen = !parts.prefers_shortest() && !parts.is_greedy_chain();
+        let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
         Ok(Self { first, longest, parts, is_global })
     }
 
@@ -139,7 +140,8 @@ impl Pattern {
             let Range { start, end } = self.first.search(&input)?.range();
             let end = match &self.longest {
                 Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
-                None => Subject::new(text, end).shortest_end(&self.parts, start),
+                None if self.parts.prefers_shortest() => Subject::new(text, end).shortest_end(&self.parts, start),
+                None => Ok(end),
             };
             Some(end.map(|end| {
                 let next_char = text[end..].chars().next().map_or(1, char::len_utf8);
@@ -149,9 +151,16 @@ impl Pattern {
         })
     }
 
-    /// What a group gets of a match. Group 0 is all of it.
+    /// What each group gets of a match.
+    fn groups(&self, text: &str, whole: Range<usize>) -> Result<Groups> {
+        let mut groups = Groups::default();
+        Subject::new(text, whole.end).assign(&self.parts, whole, &mut groups)?;
+        Ok(groups)
+    }
+
+    /// What one group gets of a match. Group 0 is all of it.
     fn group(&self, text: &str, whole: Range<usize>, number: usize) -> Result<Option<Range<usize>>> {
-        if number == 0 { Ok(Some(whole)) } else { Subject::new(text, whole.end).group(number, &self.parts, whole) }
+        Ok(if number == 0 { Some(whole) } else { self.groups(text, whole)?.get(number) })
     }
 
     /// The first group, or the whole match if there are no groups.
@@ -258,61 +267,68 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
 }
 
 /// What each group gets of the first match; or all of it, if there are no groups.
-fn groups(r: Row) -> Result<Cell> {
+fn groups(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
-    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Cell::Null) };
-    let group = |number| ok(pattern.group(text, whole.clone(), number)?.map(|span| &text[span]));
-    array::collect((pattern.first_group()..pattern.first.captures_len()).map(group), Text)
+    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Written::Null) };
+    let groups = pattern.groups(text, whole.clone())?;
+    for number in pattern.first_group()..pattern.first.captures_len() {
+        let span = if number == 0 { Some(whole.clone()) } else { groups.get(number) };
+        array::push(span.map(|span| &text[span]).into(), Text, out)?;
+    }
+    WRITTEN
 }
 
 /// What lies between the matches. An empty match counts neither at an end of the text nor right after another match.
-fn pieces(r: Row) -> Result<Cell> {
+fn pieces(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
-    let mut pieces = Vec::new();
     let mut start = 0;
     for found in pattern.matches(text, 0) {
         let found = found?;
         if found.start < text.len() && found.end > start {
-            array::push(text[start..found.start].into(), Text, &mut pieces)?;
+            array::push_text(&text[start..found.start], out)?;
             start = found.end;
         }
     }
-    array::push(text[start..].into(), Text, &mut pieces)?;
-    ok(pieces)
+    array::push_text(&text[start..], out)?;
+    WRITTEN
 }
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
-fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell> {
+fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = pattern(r, flags)?;
     let nth = nth.unwrap_or(usize::from(!pattern.is_global));
-    let mut result = String::new();
     let mut copied = 0;
     for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
         let whole = whole?;
         if count < nth {
             continue;
         }
-        result += &text[copied..whole.start];
+        append(out, &text[copied..whole.start])?;
         copied = whole.end;
-        let mut template = r.text(2);
-        while let Some(c) = pop(&mut template) {
-            let group = match (c, template.chars().next()) {
-                ('\\', Some('&')) => 0,
-                ('\\', Some(digit @ '1'..='9')) => digit as usize - '0' as usize,
-                (_, next) => {
-                    template = &template[usize::from((c, next) == ('\\', Some('\\')))..];
-                    result.push(c);
-                    continue;
+        let mut groups = None;
+        let mut template = r.bytes(2);
+        while let Some(backslash) = template.iter().position(|&byte| byte == b'\\') {
+            append(out, &template[..backslash])?;
+            let (inserted, length) = match template.get(backslash + 1) {
+                Some(b'&') => (&text[whole.clone()], 2),
+                Some(digit @ b'1'..=b'9') => {
+                    if groups.is_none() {
+                        groups = Some(pattern.groups(text, whole.clone())?);
+                    }
+                    let span = groups.as_ref().and_then(|groups| groups.get(usize::from(digit - b'0')));
+                    (span.map_or("", |span| &text[span]), 2)
                 }
+                Some(b'\\') => ("\\", 2),
+                _ => ("\\", 1),
             };
-            template = &template[1..];
-            result += pattern.group(text, whole.clone(), group)?.map_or("", |span| &text[span]);
-            check_size(result.len())?;
+            append(out, inserted)?;
+            template = &template[backslash + length..];
         }
-        check_size(result.len())?;
+        append(out, template)?;
     }
-    ok(result + &text[copied..])
+    append(out, &text[copied..])?;
+    WRITTEN
 }

@@ -1,29 +1,28 @@
 //! Functions of text. Positions count characters from 1; case and order are those of the C collation.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
-use arrow::array::ArrayRef;
-use arrow::buffer::NullBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use memchr::memmem::Finder;
 use model::Result;
 use model::Type::{Bool, Int4, Text};
 
-use super::call::{Call, Row};
+use super::call::{Call, Compiled, Row};
 use super::like::subject;
-use super::{ANY, Overload, function, ok};
+use super::{ANY, Overload, WRITTEN, function, ok, writer};
 use crate::value_formats::text;
 use crate::vector::Datum;
-use crate::vector::cell::{Builder, Cell, check_size};
+use crate::vector::cell::{Builder, Cell, Written, append, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("|| textcat", &[Text, Text], Text, |r| {
-        check_size(r.text(0).len() + r.text(1).len())?;
-        ok([r.text(0), r.text(1)].concat())
-    })
-    .kernel(concatenate_all)
-    .infallible(),
-    function("concat", &[ANY], Text, |r| join(r, 0, "")).variadic().sees_nulls().infallible(),
-    function("concat_ws", &[Text, ANY], Text, |r| {
-        if r.cell(0) == Cell::Null { Ok(Cell::Null) } else { join(r, 1, r.text(0)) }
+    writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
+        .kernel(concatenate_all)
+        .infallible(),
+    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out)).variadic().sees_nulls().infallible(),
+    writer("concat_ws", &[Text, ANY], Text, |r, out| {
+        if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
     })
     .variadic()
     .sees_nulls(),
@@ -38,9 +37,13 @@ pub const FUNCTIONS: &[Overload] = &[
     .infallible(),
     function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
     function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
-    function("lower", &[Text], Text, |r| ok(r.text(0).to_ascii_lowercase())).infallible(),
-    function("upper", &[Text], Text, |r| ok(r.text(0).to_ascii_uppercase())).infallible(),
-    function("initcap", &[Text], Text, initcap).infallible(),
+    writer("lower", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_lowercase, out))
+        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_lowercase))
+        .infallible(),
+    writer("upper", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_uppercase, out))
+        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_uppercase))
+        .infallible(),
+    writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out)).infallible(),
     function("substring substr", &[Text, Int4, Int4], Text, |r| {
         let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
         ok(split(split(r.text(0), skip).1, take).0)
@@ -60,7 +63,7 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .infallible(),
     function("position strpos", &[Text, Text], Int4, |r| {
-        ok(r.text(0).find(r.text(1)).map_or(0, |start| r.text(0)[..start].chars().count() + 1))
+        ok(finder(r)?.find(r.bytes(0)).map_or(0, |start| r.text(0)[..start].chars().count() + 1))
     })
     .infallible(),
     function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
@@ -75,9 +78,13 @@ pub const FUNCTIONS: &[Overload] = &[
         check_size(r.text(0).len() * times)?;
         ok(r.text(0).repeat(times))
     }),
-    function("replace", &[Text, Text, Text], Text, replace),
+    writer("replace", &[Text, Text, Text], Text, replace),
     function("translate", &[Text, Text, Text], Text, translate),
-    function("reverse", &[Text], Text, |r| ok(r.text(0).chars().rev().collect::<String>())).infallible(),
+    writer("reverse", &[Text], Text, |r, out| match r.text(0) {
+        text if text.is_ascii() => write_changed(text, <[u8]>::reverse, out),
+        text => write_all(text.split_inclusive(|_| true).rev(), out),
+    })
+    .infallible(),
     function("split_part", &[Text, Text, Int4], Text, split_part),
     function("ascii", &[Text], Int4, |r| ok(r.text(0).chars().next().map_or(0, u32::from))).infallible(),
     function("chr", &[Int4], Text, |r| match r.int(0) {
@@ -99,13 +106,59 @@ pub fn spelled(r: Row<'_>, position: usize) -> Option<Cow<'_, str>> {
     }
 }
 
-fn join<'a>(r: Row<'a>, first: usize, separator: &str) -> Result<Cell<'a>> {
-    let mut joined = String::new();
-    for (index, part) in (first..r.count()).filter_map(|position| spelled(r, position)).enumerate() {
-        check_size(joined.len() + separator.len() + part.len())?;
-        joined.extend([if index == 0 { "" } else { separator }, &part]);
+#[inline]
+fn write_all<'a>(parts: impl IntoIterator<Item = &'a str>, out: &mut Vec<u8>) -> Result<Written> {
+    parts.into_iter().try_for_each(|part| append(out, part))?;
+    WRITTEN
+}
+
+/// Writes a copy of the text, and changes that in place.
+#[inline]
+fn write_changed(text: &str, change: impl FnOnce(&mut [u8]), out: &mut Vec<u8>) -> Result<Written> {
+    let start = out.len();
+    append(out, text)?;
+    change(&mut out[start..]);
+    WRITTEN
+}
+
+/// Changes the bytes of all rows in one pass. Only ASCII characters may change, and only into others.
+fn map_bytes(texts: &Datum, change: fn(&[u8]) -> Vec<u8>) -> Option<ArrayRef> {
+    let texts = texts.array().as_string_opt::<i32>()?;
+    let offsets = texts.offsets();
+    let start = offsets[0];
+    let bytes = &texts.value_data()[start as usize..offsets[texts.len()] as usize];
+    check_size(bytes.len()).ok()?;
+    let offsets = OffsetBuffer::new(offsets.iter().map(|offset| offset - start).collect());
+    Some(Arc::new(StringArray::new(offsets, change(bytes).into(), texts.nulls().cloned())))
+}
+
+/// Searches for the second argument. In UTF-8, what it finds starts and ends at the boundaries of characters.
+pub fn finder(r: Row<'_>) -> Result<Compiled<'_, Finder<'static>>> {
+    r.call.compiled(&[1], || Ok(Finder::new(r.bytes(1)).into_owned()))
+}
+
+/// What lies between the occurrences of a delimiter that is not empty.
+pub fn fields<'a>(text: &'a str, delimiter: &Finder) -> impl Iterator<Item = &'a str> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let end = delimiter.find(text.as_bytes());
+        rest = end.map(|end| &text[end + delimiter.needle().len()..]);
+        Some(&text[..end.unwrap_or(text.len())])
+    })
+}
+
+fn join(r: Row, first: usize, separator: &str, out: &mut Vec<u8>) -> Result<Written> {
+    for (index, position) in (first..r.count()).filter(|&position| !r.is_null(position)).enumerate() {
+        if index > 0 && !separator.is_empty() {
+            append(out, separator)?;
+        }
+        match r.ty(position) {
+            Text => append(out, r.text(position))?,
+            ty => text::append(&r.cell(position), ty, r.zone(), out)?,
+        }
     }
-    ok(joined)
+    WRITTEN
 }
 
 /// The loop of a kernel that makes text. `push` is called for the rows that have no NULL argument.
@@ -124,15 +177,8 @@ pub fn build_text(args: &[Datum], mut push: impl FnMut(usize, &mut Builder) -> R
 }
 
 fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let ([a, b], mut joined) = (&call.views(args)[..], String::new()) else { return None };
-    build_text(args, |row, results| {
-        let a = a.text(row);
-        let b = b.text(row);
-        check_size(a.len() + b.len())?;
-        joined.clear();
-        joined.extend([a, b]);
-        results.push_text(&joined)
-    })
+    let [a, b] = &call.views(args)[..] else { return None };
+    build_text(args, |row, results| results.write(|out| write_all([a.text(row), b.text(row)], out)))
 }
 
 /// Handles positions that are the same for all rows.
@@ -176,13 +222,12 @@ fn overlay(r: Row) -> Result<Cell> {
     ok([split(text, before).0, new, split(text, after).1].concat())
 }
 
-fn initcap(r: Row) -> Result<Cell> {
+fn capitalise(bytes: &mut [u8]) {
     let mut is_in_word = false;
-    let capitalised = r.text(0).chars().map(|c| {
-        let continues = std::mem::replace(&mut is_in_word, c.is_ascii_alphanumeric());
-        if continues { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() }
-    });
-    ok(capitalised.collect::<String>())
+    for byte in bytes {
+        *byte = if is_in_word { byte.to_ascii_lowercase() } else { byte.to_ascii_uppercase() };
+        is_in_word = byte.is_ascii_alphanumeric();
+    }
 }
 
 /// Call before comparing each character of one text with each of another: a row cannot be cancelled halfway.
@@ -212,17 +257,11 @@ fn padding(r: Row<'_>) -> Result<(&str, String)> {
     Ok((text, fill.repeat(missing / each) + split(fill, missing % each).0))
 }
 
-fn replace(r: Row) -> Result<Cell> {
-    let text = r.text(0);
-    let from = r.text(1);
-    let to = r.text(2);
-    if from.is_empty() {
-        return ok(text);
+fn replace(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    if r.text(1).is_empty() {
+        return write_all([r.text(0)], out);
     }
-    if to.len() > from.len() {
-        check_size(text.len() + text.matches(from).count() * (to.len() - from.len()))?;
-    }
-    ok(text.replace(from, to))
+    write_all(itertools::intersperse(fields(r.text(0), &*finder(r)?), r.text(2)), out)
 }
 
 fn translate(r: Row) -> Result<Cell> {
@@ -239,11 +278,12 @@ fn split_part(r: Row) -> Result<Cell> {
     let text = r.text(0);
     let delimiter = r.text(1);
     let position = r.int(2);
+    let finder = finder(r)?;
     let index = match position {
         0 => return fail!(INVALID_PARAMETER_VALUE, "field position must not be zero"),
         _ if delimiter.is_empty() => return ok(if position.abs() == 1 { text } else { "" }),
         1.. => Some(position as usize - 1),
-        _ => text.split(delimiter).count().checked_sub(-position as usize),
+        _ => fields(text, &finder).count().checked_sub(-position as usize),
     };
-    ok(index.and_then(|index| text.split(delimiter).nth(index)).unwrap_or(""))
+    ok(index.and_then(|index| fields(text, &finder).nth(index)).unwrap_or(""))
 }

@@ -5,16 +5,21 @@
 //! match is taken apart here, by asking at which positions each part could end.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use model::{Result, SqlError, SqlState};
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_automata::util::syntax;
 use regex_syntax::ast::{self, Ast, GroupKind, RepetitionKind, RepetitionRange};
-use regex_syntax::hir::{Class, Hir, HirKind};
+use regex_syntax::hir::{Class, ClassUnicode, HirKind};
+use tinyvec::TinyVec;
+
+use super::positions::{CharacterClass, Positions, Run};
 
 /// This work can be quadratic, so it is limited: to about a second.
 const MOST_STEPS: usize = 100_000_000;
+const UNBOUNDED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Preference {
@@ -22,11 +27,19 @@ enum Preference {
     Shortest,
 }
 
-pub enum Part {
-    /// A character or an assertion.
-    Leaf(Hir),
+pub struct Part {
+    kind: Kind,
+    preference: Option<Preference>,
+    has_group: bool,
+}
+
+enum Kind {
+    Literal(Vec<u8>),
+    Class(CharacterClass),
+    Assertion(Look),
     Group(usize, Box<Part>),
-    Sequence(Vec<Part>),
+    /// With the number of parts in each run of them that chooses its length together, as far as the last group.
+    Sequence(Vec<Part>, Vec<usize>),
     Choice(Vec<Part>),
     /// `is_greedy` is `None` for an exact count, which has no preference of its own.
     Repeat {
@@ -34,6 +47,46 @@ pub enum Part {
         times: (u32, u32),
         is_greedy: Option<bool>,
     },
+}
+
+impl Kind {
+    fn children(&self) -> &[Part] {
+        match self {
+            Kind::Literal(_) | Kind::Class(_) | Kind::Assertion(_) => &[],
+            Kind::Group(_, part) | Kind::Repeat { part, .. } => std::slice::from_ref(part),
+            Kind::Sequence(parts, _) | Kind::Choice(parts) => parts,
+        }
+    }
+
+    fn into_part(self) -> Part {
+        let preference = match &self {
+            Kind::Repeat { times: (0, 0), .. } => None,
+            Kind::Repeat { is_greedy: Some(false), .. } => Some(Preference::Shortest),
+            Kind::Repeat { is_greedy: Some(true), .. } | Kind::Choice(_) => Some(Preference::Longest),
+            _ => first_preference(self.children()),
+        };
+        let has_group = matches!(self, Kind::Group(..)) || self.children().iter().any(|part| part.has_group);
+        Part { kind: self, preference, has_group }
+    }
+
+    fn sequence(all: Vec<Part>) -> Kind {
+        let mut parts: Vec<Part> = Vec::new();
+        for part in all {
+            match (parts.last_mut().map(|last| &mut last.kind), &part.kind) {
+                (Some(Kind::Literal(before)), Kind::Literal(bytes)) => before.extend(bytes),
+                _ => parts.push(part),
+            }
+        }
+        let last_group = parts.iter().rposition(|part| part.has_group);
+        let mut counts = Vec::new();
+        let mut passed = 0;
+        while Some(passed) <= last_group {
+            let count = leading(&parts[passed..]);
+            counts.push(count);
+            passed += count;
+        }
+        Kind::Sequence(parts, counts)
+    }
 }
 
 impl Part {
@@ -45,221 +98,290 @@ impl Part {
 
     fn of(ast: &Ast, source: &str, config: &syntax::Config) -> Option<Part> {
         let part = |ast: &Ast| Part::of(ast, source, config);
-        let leaf =
-            || syntax::parse_with(&source[ast.span().start.offset..ast.span().end.offset], config).ok().map(Part::Leaf);
-        Some(match ast {
-            Ast::Concat(parts) => Part::Sequence(parts.asts.iter().map(part).collect::<Option<_>>()?),
-            Ast::Alternation(parts) => Part::Choice(parts.asts.iter().map(part).collect::<Option<_>>()?),
+        let kind = match ast {
+            Ast::Concat(parts) => Kind::sequence(parts.asts.iter().map(part).collect::<Option<_>>()?),
+            Ast::Alternation(parts) => Kind::Choice(parts.asts.iter().map(part).collect::<Option<_>>()?),
             Ast::Group(group) => match &group.kind {
-                GroupKind::NonCapturing(flags) if flags.items.is_empty() => part(&group.ast)?,
-                GroupKind::NonCapturing(_) => leaf()?,
-                _ => Part::Group(group.capture_index()? as usize, Box::new(part(&group.ast)?)),
+                GroupKind::NonCapturing(_) => return part(&group.ast),
+                _ => Kind::Group(group.capture_index()? as usize, Box::new(part(&group.ast)?)),
             },
             Ast::Repetition(repeat) => {
                 let times = match repeat.op.kind {
                     RepetitionKind::ZeroOrOne => (0, 1),
-                    RepetitionKind::ZeroOrMore => (0, u32::MAX),
-                    RepetitionKind::OneOrMore => (1, u32::MAX),
+                    RepetitionKind::ZeroOrMore => (0, UNBOUNDED),
+                    RepetitionKind::OneOrMore => (1, UNBOUNDED),
                     RepetitionKind::Range(RepetitionRange::Exactly(times)) => (times, times),
-                    RepetitionKind::Range(RepetitionRange::AtLeast(least)) => (least, u32::MAX),
+                    RepetitionKind::Range(RepetitionRange::AtLeast(least)) => (least, UNBOUNDED),
                     RepetitionKind::Range(RepetitionRange::Bounded(least, most)) => (least, most),
                 };
                 let is_exact = matches!(repeat.op.kind, RepetitionKind::Range(RepetitionRange::Exactly(_)));
-                Part::Repeat {
-                    part: Box::new(part(&repeat.ast)?),
-                    times,
-                    is_greedy: (!is_exact).then_some(repeat.greedy),
-                }
+                let is_greedy = (!is_exact).then_some(repeat.greedy);
+                Kind::Repeat { part: Box::new(part(&repeat.ast)?.with_character_as_class()), times, is_greedy }
             }
-            _ => leaf()?,
-        })
+            _ => match syntax::parse_with(&source[ast.span().start.offset..ast.span().end.offset], config).ok()?.into_kind() {
+                HirKind::Literal(literal) => Kind::Literal(literal.0.into()),
+                HirKind::Class(Class::Unicode(members)) => Kind::Class(CharacterClass::new(members)),
+                HirKind::Class(Class::Bytes(_)) => Kind::Class(CharacterClass::new(ClassUnicode::empty())),
+                HirKind::Look(look) => Kind::Assertion(Look::from_repr(look.as_repr())?),
+                _ => Kind::Literal(Vec::new()),
+            },
+        };
+        Some(kind.into_part())
+    }
+
+    /// A repeated class is passed in one step.
+    fn with_character_as_class(self) -> Part {
+        let Kind::Literal(bytes) = &self.kind else { return self };
+        let Ok(only) = String::from_utf8_lossy(bytes).parse::<char>() else { return self };
+        let members = ClassUnicode::new([regex_syntax::hir::ClassUnicodeRange::new(only, only)]);
+        Kind::Class(CharacterClass::new(members)).into_part()
     }
 
     pub fn prefers_shortest(&self) -> bool {
-        self.preference() == Some(Preference::Shortest)
+        self.preference == Some(Preference::Shortest)
     }
 
-    fn preference(&self) -> Option<Preference> {
-        match self {
-            Part::Leaf(_) | Part::Repeat { times: (0, 0), .. } => None,
-            Part::Group(_, part) | Part::Repeat { part, is_greedy: None, .. } => part.preference(),
-            Part::Sequence(parts) => parts.iter().find_map(Part::preference),
-            Part::Repeat { is_greedy: Some(false), .. } => Some(Preference::Shortest),
-            Part::Choice(_) | Part::Repeat { .. } => Some(Preference::Longest),
+    /// Whether the match that Perl's rules find is sure to be the longest that starts there.
+    ///
+    /// That holds for a chain of literals, assertions and greedy repeats of one character. Of any two ways to match such a
+    /// chain, take the later end of each link: that is a match too. So one way is the latest at every link, and it is tried first.
+    pub fn is_greedy_chain(&self) -> bool {
+        match &self.kind {
+            Kind::Choice(_) => false,
+            Kind::Repeat { part, is_greedy, .. } => *is_greedy != Some(false) && matches!(part.kind, Kind::Class(_)),
+            kind => kind.children().iter().all(Part::is_greedy_chain),
         }
     }
 
-    fn contains(&self, test: &impl Fn(&Part) -> bool) -> bool {
-        test(self)
-            || match self {
-                Part::Leaf(_) => false,
-                Part::Group(_, part) | Part::Repeat { part, .. } => part.contains(test),
-                Part::Sequence(parts) | Part::Choice(parts) => parts.iter().any(|part| part.contains(test)),
-            }
+    fn prefers_only(&self, preference: Option<Preference>) -> bool {
+        (self.preference.is_none() || self.preference == preference)
+            && self.kind.children().iter().all(|part| part.prefers_only(preference))
     }
+}
 
-    fn has_group(&self) -> bool {
-        self.contains(&|part| matches!(part, Part::Group(..)))
-    }
+fn first_preference(parts: &[Part]) -> Option<Preference> {
+    parts.iter().find_map(|part| part.preference)
 }
 
 /// How many of a sequence's first parts choose their length together: those with no group and one preference.
 fn leading(parts: &[Part]) -> usize {
     let mut preference = None;
     let is_plain = |part: &&Part| {
-        preference = preference.or(part.preference());
-        !part.has_group() && !part.contains(&|inner| inner.preference().is_some_and(|own| Some(own) != preference))
+        preference = preference.or(part.preference);
+        !part.has_group && part.prefers_only(preference)
     };
     parts.iter().take_while(is_plain).count().max(1)
 }
 
-/// A text, up to the end of a match.
+/// What each group got of a match, by its number less one.
+#[derive(Default)]
+pub struct Groups(TinyVec<[Option<Range<usize>>; 3]>);
+
+impl Groups {
+    pub fn get(&self, number: usize) -> Option<Range<usize>> {
+        self.0.get(number - 1)?.clone()
+    }
+
+    fn set(&mut self, number: usize, span: Range<usize>) {
+        self.0.resize(self.0.len().max(number), None);
+        self.0[number - 1] = Some(span);
+    }
+}
+
 pub struct Subject<'t> {
+    /// Assertions see all of it.
+    whole_text: &'t str,
+    /// Up to the end of a match.
     text: &'t str,
-    limit: usize,
     steps: Cell<usize>,
 }
 
 impl<'t> Subject<'t> {
-    pub fn new(text: &'t str, limit: usize) -> Self {
-        Self { text, limit, steps: Cell::new(0) }
+    pub fn new(whole_text: &'t str, limit: usize) -> Self {
+        Self { whole_text, text: &whole_text[..limit], steps: Cell::new(0) }
     }
 
     pub fn shortest_end(&self, pattern: &Part, start: usize) -> Result<usize> {
-        Ok(self.ends(pattern, vec![start])?.first().copied().unwrap_or(self.limit))
+        Ok(self.ends(pattern, &Positions::only(start))?.runs().first().map_or(self.text.len(), |run| run.first))
     }
 
-    /// What group `number` gets, given that `part` matches `span`.
-    pub fn group(&self, number: usize, part: &Part, span: Range<usize>) -> Result<Option<Range<usize>>> {
-        if !part.contains(&|part| matches!(part, Part::Group(own, _) if *own == number)) {
-            return Ok(None);
-        }
+    /// Notes what each group within `part` gets, given that `part` matches `span`.
+    pub fn assign(&self, part: &Part, span: Range<usize>, groups: &mut Groups) -> Result<()> {
         let Range { mut start, end } = span;
-        match part {
-            Part::Leaf(_) => Ok(None),
-            Part::Group(own, _) if *own == number => Ok(Some(span)),
-            Part::Group(_, inner) => self.group(number, inner, span),
-            Part::Choice(branches) => {
+        match &part.kind {
+            _ if !part.has_group => {}
+            Kind::Literal(_) | Kind::Class(_) | Kind::Assertion(_) => {}
+            Kind::Group(number, inner) => {
+                groups.set(*number, span.clone());
+                self.assign(inner, span, groups)?;
+            }
+            Kind::Choice(branches) => {
                 for branch in branches {
-                    if self.ends(branch, vec![start])?.contains(&end) {
-                        return self.group(number, branch, span);
+                    if self.ends(branch, &Positions::only(start))?.contains(end) {
+                        return self.assign(branch, span, groups);
                     }
                 }
-                Ok(None)
             }
-            Part::Sequence(parts) => {
+            Kind::Sequence(parts, counts) => {
                 let mut rest = parts.as_slice();
-                while let Some(first) = rest.split_off(..leading(rest)) {
-                    let shortest = first.iter().find_map(Part::preference) == Some(Preference::Shortest);
-                    let middle =
-                        self.cut(self.ends_of_all(first, start)?, shortest, end, |at| self.ends_of_all(rest, at))?;
+                for &count in counts {
+                    let first;
+                    (first, rest) = rest.split_at(count);
+                    let shortest = first_preference(first) == Some(Preference::Shortest);
+                    let middle = match rest {
+                        [] => Some(end),
+                        _ => {
+                            let candidates = self.ends_of_all(first, &Positions::only(start))?;
+                            self.cut(&candidates, shortest, start..end, |at| self.ends_of_all(rest, at))?
+                        }
+                    };
                     let Some(middle) = middle else { break };
-                    if let Some(found) = self.group(number, &first[0], start..middle)? {
-                        return Ok(Some(found));
-                    }
+                    self.assign(&first[0], start..middle, groups)?;
                     start = middle;
                 }
-                Ok(None)
             }
             // A group keeps what it got in the last round.
-            Part::Repeat { part: round, times: (least @ 1.., most), .. } => {
-                let before = self.repeated_ends(round, (least - 1, most - 1), vec![start])?;
-                let last = self.cut(before, part.prefers_shortest(), end, |at| self.ends(round, vec![at]))?;
-                last.map_or(Ok(None), |last| self.group(number, round, last..end))
+            Kind::Repeat { part: round, times: (least @ 1.., most), .. } => {
+                let before = self.repeated_ends(round, (least - 1, most - 1), &Positions::only(start))?;
+                if let Some(last) = self.cut(&before, part.prefers_shortest(), span, |at| self.ends(round, at))? {
+                    self.assign(round, last..end, groups)?;
+                }
             }
-            Part::Repeat { part: round, times: (_, most), .. } => {
+            Kind::Repeat { .. } if start == end && part.kind.children()[0].prefers_shortest() => {}
+            Kind::Repeat { part: round, times: (_, most), .. } => {
                 for rounds in 1..=*most {
-                    let mut candidates = self.ends(round, vec![start])?;
-                    candidates.retain(|&at| at > start || at == end && !round.prefers_shortest());
-                    let others = |at| self.repeated_ends(round, (0, most - rounds), vec![at]);
-                    match self.cut(candidates, round.prefers_shortest(), end, others)? {
-                        Some(middle) if middle == end => return self.group(number, round, start..end),
+                    let candidates = self.ends(round, &Positions::only(start))?;
+                    let others = |at: &Positions| self.repeated_ends(round, (0, most - rounds), at);
+                    // A round is empty only if the whole span is.
+                    match self.cut(&candidates, round.prefers_shortest(), end.min(start + 1)..end, others)? {
+                        Some(middle) if middle == end => return self.assign(round, start..end, groups),
                         Some(middle) => start = middle,
                         None => break,
                     }
                 }
-                Ok(None)
             }
         }
+        Ok(())
     }
 
-    /// The preferred one of `candidates` from which the `rest` can reach `end`.
+    /// The preferred one of the `candidates` within `span`, both of its ends included, from which the `rest` can reach its end.
     fn cut(
         &self,
-        mut candidates: Vec<usize>,
+        candidates: &Positions,
         shortest: bool,
-        end: usize,
-        rest: impl Fn(usize) -> Result<Vec<usize>>,
+        span: Range<usize>,
+        rest: impl Fn(&Positions) -> Result<Positions>,
     ) -> Result<Option<usize>> {
-        candidates.retain(|&at| at <= end);
-        if !shortest {
-            candidates.reverse();
+        let mut candidates = candidates.iter(self.text).filter(|at| (span.start..=span.end).contains(at));
+        let mut preferred = || if shortest { candidates.next() } else { candidates.next_back() };
+        let Some(mut at) = preferred() else { return Ok(None) };
+        // Some candidate fits, so the last needs no test.
+        while let Some(next) = preferred() {
+            if rest(&Positions::only(at))?.contains(span.end) {
+                break;
+            }
+            at = next;
         }
-        for at in candidates {
-            if rest(at)?.contains(&end) {
-                return Ok(Some(at));
+        Ok(Some(at))
+    }
+
+    fn ends_of_all(&self, parts: &[Part], starts: &Positions) -> Result<Positions> {
+        let Some((first, rest)) = parts.split_first() else { return Ok(starts.clone()) };
+        let mut reached = self.ends(first, starts)?;
+        for part in rest {
+            if reached.runs().is_empty() {
+                break;
+            }
+            reached = self.ends(part, &reached)?;
+        }
+        Ok(reached)
+    }
+
+    /// Where `part` can end if it begins at any of `starts`.
+    fn ends(&self, part: &Part, starts: &Positions) -> Result<Positions> {
+        self.spend(4 + starts.runs().iter().map(|run| run.last - run.first + 1).sum::<usize>())?;
+        let text = self.text;
+        Ok(match &part.kind {
+            _ if starts.runs().is_empty() => Positions::default(),
+            Kind::Literal(bytes) => self.past_literal(bytes, starts),
+            Kind::Class(class) => starts.iter(text).filter_map(|at| class.past_one(text, at)).collect(),
+            Kind::Assertion(Look::End) => {
+                starts.last().into_iter().filter(|&last| last == self.whole_text.len()).collect()
+            }
+            Kind::Assertion(look) => {
+                let matcher = LookMatcher::new();
+                starts.iter(text).filter(|&at| matcher.matches(*look, self.whole_text.as_bytes(), at)).collect()
+            }
+            Kind::Group(_, part) => self.ends(part, starts)?,
+            Kind::Sequence(parts, _) => self.ends_of_all(parts, starts)?,
+            Kind::Choice(branches) => {
+                let mut reached = Positions::default();
+                for branch in branches {
+                    reached = reached.union(&self.ends(branch, starts)?);
+                }
+                reached
+            }
+            Kind::Repeat { part, times, .. } => self.repeated_ends(part, *times, starts)?,
+        })
+    }
+
+    fn past_literal(&self, literal: &[u8], starts: &Positions) -> Positions {
+        let Some(&first_byte) = literal.first() else { return starts.clone() };
+        let bytes = self.text.as_bytes();
+        let mut reached = Positions::default();
+        for run in starts.runs() {
+            // In UTF-8, the first byte of a character occurs nowhere but at a boundary.
+            for at in run.first..bytes.len().min(run.last + 1) {
+                if bytes[at] == first_byte && bytes[at..].starts_with(literal) {
+                    reached.add(at + literal.len(), at + literal.len());
+                }
             }
         }
-        Ok(None)
+        reached
     }
 
-    fn ends_of_all(&self, parts: &[Part], start: usize) -> Result<Vec<usize>> {
-        parts.iter().try_fold(vec![start], |starts, part| self.ends(part, starts))
+    fn repeated_ends(&self, part: &Part, (least, most): (u32, u32), starts: &Positions) -> Result<Positions> {
+        let mut fresh = (0..least).try_fold(starts.clone(), |starts, _| self.ends(part, &starts))?;
+        match (&part.kind, most - least) {
+            (_, 0) => Ok(fresh),
+            (Kind::Class(class), optional) => self.past_class(class, optional, &fresh),
+            (_, 1) => Ok(fresh.union(&self.ends(part, &fresh)?)),
+            (_, optional) => {
+                let mut reached: BTreeSet<usize> = fresh.iter(self.text).collect();
+                for _ in 0..optional {
+                    let ends = self.ends(part, &fresh)?;
+                    self.spend(ends.runs().iter().map(|run| run.last - run.first).sum())?;
+                    fresh = ends.iter(self.text).filter(|&at| reached.insert(at)).collect();
+                    if fresh.runs().is_empty() {
+                        break;
+                    }
+                }
+                Ok(reached.into_iter().collect())
+            }
+        }
     }
 
-    /// Where `part` can end if it begins at any of `starts`. Both lists are in order.
-    fn ends(&self, part: &Part, mut starts: Vec<usize>) -> Result<Vec<usize>> {
-        self.steps.set(self.steps.get() + 4 + starts.len());
+    /// Where up to `most` members of a class can end. No position of a run gets further than its last does.
+    fn past_class(&self, class: &CharacterClass, most: u32, starts: &Positions) -> Result<Positions> {
+        let mut reached = Positions::default();
+        for &Run { first, last } in starts.runs() {
+            let was_passed = most as usize >= self.text.len() && reached.last() >= Some(last);
+            if !was_passed {
+                let end = class.past_many(self.text, last, most);
+                self.spend(end - last)?;
+                reached.add(first, end);
+            }
+        }
+        Ok(reached)
+    }
+
+    #[inline]
+    fn spend(&self, steps: usize) -> Result<()> {
+        self.steps.set(self.steps.get() + steps);
         if self.steps.get() > MOST_STEPS {
             let message = "invalid regular expression: regular expression is too complex for a text this long";
             return Err(SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message));
         }
-        match part {
-            _ if starts.is_empty() => Ok(starts),
-            Part::Leaf(leaf) => {
-                starts.retain_mut(|at| self.past(leaf, *at).map(|next| *at = next).is_some());
-                Ok(starts)
-            }
-            Part::Group(_, part) => self.ends(part, starts),
-            Part::Sequence(parts) => parts.iter().try_fold(starts, |starts, part| self.ends(part, starts)),
-            Part::Choice(branches) => {
-                let ends = branches.iter().map(|branch| self.ends(branch, starts.clone()));
-                let mut ends = ends.collect::<Result<Vec<_>>>()?.concat();
-                ends.sort_unstable();
-                ends.dedup();
-                Ok(ends)
-            }
-            Part::Repeat { part, times, .. } => self.repeated_ends(part, *times, starts),
-        }
-    }
-
-    fn repeated_ends(&self, part: &Part, (least, most): (u32, u32), starts: Vec<usize>) -> Result<Vec<usize>> {
-        let mut fresh = (0..least).try_fold(starts, |starts, _| self.ends(part, starts))?;
-        let mut reached: std::collections::BTreeSet<usize> = fresh.iter().copied().collect();
-        for _ in least..most {
-            fresh = self.ends(part, fresh)?;
-            fresh.retain(|&at| reached.insert(at));
-            if fresh.is_empty() {
-                break;
-            }
-        }
-        Ok(reached.into_iter().collect())
-    }
-
-    fn past(&self, leaf: &Hir, at: usize) -> Option<usize> {
-        let rest = &self.text[at..self.limit];
-        match leaf.kind() {
-            HirKind::Literal(literal) => rest.as_bytes().starts_with(&literal.0).then_some(at + literal.0.len()),
-            HirKind::Class(Class::Unicode(class)) => {
-                let is_member = |next: &char| class.iter().any(|range| (range.start()..=range.end()).contains(next));
-                rest.chars().next().filter(is_member).map(|next| at + next.len_utf8())
-            }
-            // A class with no members.
-            HirKind::Class(Class::Bytes(_)) => None,
-            HirKind::Look(look) => {
-                LookMatcher::new().matches(Look::from_repr(look.as_repr())?, self.text.as_bytes(), at).then_some(at)
-            }
-            _ => Some(at),
-        }
+        Ok(())
     }
 }

@@ -93,6 +93,49 @@ pub fn to_float(value: Numeric) -> f64 {
 /// Keeps this many significant digits: PostgreSQL trusts 15 of a double's and 6 of a real's.
 /// Places beyond `max_scale` are rounded off, as in [`parse`].
 pub fn from_float(value: f64, significant: usize, max_scale: Option<u8>) -> Result<Numeric> {
+    match from_everyday_float(value, significant as u32, max_scale) {
+        Some(number) => Ok(number),
+        None => from_any_float(value, significant, max_scale),
+    }
+}
+
+/// A float is an integer over a power of two. This declines unless that integer times the needed power of ten fits in 128 bits.
+#[inline]
+fn from_everyday_float(value: f64, significant: u32, max_scale: Option<u8>) -> Option<Numeric> {
+    const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
+    if value == 0.0 {
+        return Some(Numeric::new(0, 0));
+    }
+    let bits = value.abs().to_bits();
+    let exponent = (bits >> FRACTION_BITS) as i32 - 1023;
+    let integer = u128::from(bits & ((1 << FRACTION_BITS) - 1) | 1 << FRACTION_BITS);
+    // 1233 / 4096 is just under the logarithm of two. The float's first digit is at this power of ten, or at the next.
+    let first_digit = (exponent * 1233) >> 12;
+    let mut scale = significant.checked_add_signed(-1 - first_digit).filter(|scale| (1..=22).contains(scale))?;
+    let shift = FRACTION_BITS.checked_add_signed(-exponent)?;
+    let mut scaled = integer * pow10(scale) as u128;
+    if scaled >> shift >= pow10(significant) as u128 {
+        scale -= 1;
+        scaled = integer * pow10(scale) as u128;
+    }
+    // A tie goes to the even digit.
+    let mut digits = ((scaled + (1 << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift) as u64;
+    if let Some(excess @ 1..) = max_scale.and_then(|most| scale.checked_sub(most.into())) {
+        let unit = u64::try_from(pow10(excess)).ok()?;
+        digits = (digits + unit / 2) / unit;
+        scale -= excess;
+    }
+    for (zeros, unit) in [(8, 100_000_000), (4, 10_000), (2, 100), (1, 10)] {
+        if scale >= zeros && digits.is_multiple_of(unit) {
+            digits /= unit;
+            scale -= zeros;
+        }
+    }
+    let scale = if digits == 0 { 0 } else { scale as u8 };
+    Some(Numeric::new(if value < 0.0 { -i128::from(digits) } else { digits.into() }, scale))
+}
+
+fn from_any_float(value: f64, significant: usize, max_scale: Option<u8>) -> Result<Numeric> {
     let spelled = format!("{value:.*e}", significant - 1);
     Ok(parse(&spelled, max_scale)?.trimmed())
 }
@@ -102,6 +145,25 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn everyday_floats_become_the_numerics_that_their_digits_spell() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..50_000 {
+            // Few bits make ties.
+            let bits = random.random_range(1..=53);
+            let binary = random.random_range(1..1_u64 << bits) as f64 * 2_f64.powi(random.random_range(-40..60) - bits);
+            let decimal = f64::from(random.random_range(-120..120)) * 10_f64.powi(random.random_range(-12..16));
+            let max_scale = random.random_bool(0.5).then(|| random.random_range(0..24));
+            for value in [binary, -binary, decimal, decimal.next_up(), decimal.next_down(), f64::NAN, f64::INFINITY] {
+                for significant in [6, 15] {
+                    let parts = |number: Result<Numeric>| number.map(Numeric::pack);
+                    let expected = parts(from_any_float(value, significant, max_scale));
+                    assert_eq!(parts(from_float(value, significant, max_scale)), expected, "{value} to {max_scale:?}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn the_nearest_float_is_the_one_that_the_digits_spell() {

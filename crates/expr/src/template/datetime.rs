@@ -1,6 +1,6 @@
 //! Templates such as `YYYY-MM-DD HH24:MI`, and writing timestamps and intervals by them.
 
-use std::fmt::Write;
+use std::borrow::Cow;
 
 use model::{Interval, Result, SqlError};
 
@@ -9,6 +9,7 @@ use crate::time::calendar::{self, Civil, DAY_NAMES, MONTH_NAMES, historical_year
 use crate::time::interval::DAYS_PER_MONTH;
 use crate::time::zone::{Zone, format_offset};
 use crate::time::{DAY, HOUR, JULIAN_1970, MINUTE, SECOND};
+use crate::value_formats::text::write_padded;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Field {
@@ -130,6 +131,7 @@ impl<'a> Fields<'a> {
         self.zone.map_or(0, |(zone, instant)| zone.offset_at(instant))
     }
 
+    #[inline]
     fn number(&self, slot: &Slot) -> Result<i64> {
         let Civil { year, month, day } = self.date;
         let shown = |year: i64| if self.days.is_some() { historical_year(year).abs() } else { year };
@@ -165,12 +167,13 @@ impl<'a> Fields<'a> {
     }
 
     /// `None` if the field is a plain number.
-    fn word(&self, slot: &Slot) -> Result<Option<String>> {
-        let abbreviated = |name: &str| name[..name.len().min(slot.width)].to_owned();
+    #[inline]
+    fn word(&self, slot: &Slot) -> Result<Option<Cow<'static, str>>> {
+        let abbreviated = |name: &'static str| Some(name[..name.len().min(slot.width)].into());
         let dotted = |word: &str| word.chars().filter(|&c| slot.width == 4 || c != '.').collect();
-        Ok(Some(match slot.field {
-            Field::MonthName => self.days().map(|_| abbreviated(MONTH_NAMES[self.date.month as usize - 1]))?,
-            Field::DayName => abbreviated(DAY_NAMES[calendar::weekday(self.days()?) as usize]),
+        let word: String = match slot.field {
+            Field::MonthName => return self.days().map(|_| abbreviated(MONTH_NAMES[self.date.month as usize - 1])),
+            Field::DayName => return Ok(abbreviated(DAY_NAMES[calendar::weekday(self.days()?) as usize])),
             // An interval of whole years ends in December, or in January if it is negative.
             Field::RomanMonth => match (self.date.month, self.date.year) {
                 (0, 1..) => roman(12),
@@ -188,7 +191,8 @@ impl<'a> Fields<'a> {
             Field::YearWithComma => self.number(slot).map(|year| format!("{},{:03}", year / 1000, year % 1000))?,
             Field::Exact => String::new(),
             _ => return Ok(None),
-        }))
+        };
+        Ok(Some(word.into()))
     }
 }
 
@@ -225,13 +229,16 @@ impl Template {
         Ok(Self { items })
     }
 
-    pub fn write(&self, fields: &Fields) -> Result<String> {
-        let mut out = String::new();
+    pub fn write(&self, fields: &Fields, out: &mut Vec<u8>) -> Result<()> {
         for item in &self.items {
             let slot = match item {
                 Item::Slot(slot) => slot,
+                &Item::Literal(c, _) if c.is_ascii() => {
+                    out.push(c as u8);
+                    continue;
+                }
                 Item::Literal(c, _) => {
-                    out.push(*c);
+                    out.extend_from_slice(c.encode_utf8(&mut [0; 4]).as_bytes());
                     continue;
                 }
             };
@@ -239,25 +246,30 @@ impl Template {
             let is_zone = matches!(slot.field, Field::ZoneName | Field::ZoneHour | Field::ZoneMinute | Field::Offset);
             let width = if slot.is_padded || is_fraction || is_zone { slot.width } else { 0 };
             let start = out.len();
-            _ = match fields.word(slot)? {
+            match fields.word(slot)? {
                 Some(word) if word.is_empty() => continue,
                 None if slot.field == Field::Quarter && fields.date.month == 0 => continue,
-                Some(word) => write!(out, "{word:width$}"),
+                Some(word) => {
+                    out.extend_from_slice(word.as_bytes());
+                    out.resize(out.len().max(start + width), b' ');
+                    match slot.case {
+                        Case::Upper => out[start..].make_ascii_uppercase(),
+                        Case::Lower => out[start..].make_ascii_lowercase(),
+                        Case::Title => {}
+                    }
+                }
                 None => {
                     let number = fields.number(slot)?;
-                    let sign_width = usize::from(number < 0 && !is_fraction && slot.field != Field::Day);
-                    write!(out, "{number:0width$}", width = width + sign_width)
+                    let sign_takes_a_place = number < 0 && (is_fraction || slot.field == Field::Day);
+                    out.extend((number < 0).then_some(b'-'));
+                    write_padded(number.unsigned_abs(), width.saturating_sub(sign_takes_a_place.into()), out);
                 }
-            };
-            match slot.case {
-                Case::Upper => out[start..].make_ascii_uppercase(),
-                Case::Lower => out[start..].make_ascii_lowercase(),
-                Case::Title => {}
             }
-            if let Some(is_upper) = slot.ordinal.filter(|_| !is_zone && out.ends_with(|c: char| c.is_ascii_digit())) {
-                out += &ordinal_suffix(&out[start..], is_upper);
+            if let Some(is_upper) = slot.ordinal.filter(|_| !is_zone && out.last().is_some_and(u8::is_ascii_digit)) {
+                let suffix = ordinal_suffix(&String::from_utf8_lossy(&out[start..]), is_upper);
+                out.extend_from_slice(suffix.as_bytes());
             }
         }
-        Ok(out)
+        Ok(())
     }
 }

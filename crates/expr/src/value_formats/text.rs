@@ -13,7 +13,7 @@ use crate::reg;
 use crate::time::calendar::{Civil, historical_year};
 use crate::time::zone::{Zone, format_offset};
 use crate::time::{self, DAY, SECOND, parse_datetime, parse_interval};
-use crate::vector::cell::Cell;
+use crate::vector::cell::{Cell, check_size};
 
 pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
     Ok(match ty {
@@ -150,6 +150,12 @@ pub fn to_string(cell: &Cell, ty: Type, zone: &Zone) -> String {
     String::from_utf8(out).expect("values are spelled in UTF-8")
 }
 
+/// Writes to the bytes of a batch, if there is room.
+pub fn append(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) -> Result<()> {
+    write(cell, ty, zone, out);
+    check_size(out.len())
+}
+
 pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
     match (cell, ty) {
         (Cell::Null, _) => {}
@@ -167,10 +173,12 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
             }
         }
         (Cell::Bytes(bytes), Type::Uuid) => {
-            for (position, byte) in bytes.iter().enumerate() {
-                out.extend(matches!(position, 4 | 6 | 8 | 10).then_some(b'-'));
-                write_hex(&[*byte], out);
+            const STARTS: [usize; 16] = [0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34];
+            let mut spelled = [b'-'; 36];
+            for (&byte, start) in bytes.iter().zip(STARTS) {
+                spelled[start..start + 2].copy_from_slice(&hex_digits(byte));
             }
+            out.extend_from_slice(&spelled);
         }
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend_from_slice(reg::parts(bytes).1),
         (Cell::Bytes(bytes), Type::Numbered(_)) => array::write_numbered_text(bytes, ty, zone, out),
@@ -182,13 +190,33 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
     }
 }
 
+fn hex_digits(byte: u8) -> [u8; 2] {
+    [byte >> 4, byte & 15].map(|nibble| b"0123456789abcdef"[usize::from(nibble)])
+}
+
 pub fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
-    let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
-    out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+    let start = out.len();
+    out.resize(start + 2 * bytes.len(), 0);
+    for (digits, &byte) in out[start..].as_chunks_mut().0.iter_mut().zip(bytes) {
+        *digits = hex_digits(byte);
+    }
 }
 
 /// The fewest digits that read back as the same float.
+///
+/// PostgreSQL's algorithm is Ryu's, except that it never gives a number that lies halfway between two floats. Where it shows no
+/// exponent, such a number has more digits than any float needs, so the two agree.
 fn write_float(value: f64, ty: Type, out: &mut Vec<u8>) {
+    let mut buffer = ryu::Buffer::new();
+    let spelled = match (ty, value.abs()) {
+        (Type::Float4, 0.001..1e6) => buffer.format_finite(value as f32),
+        (Type::Float8, 0.001..1e15) => buffer.format_finite(value),
+        _ => return write_any_float(value, ty, out),
+    };
+    out.extend_from_slice(spelled.strip_suffix(".0").unwrap_or(spelled).as_bytes());
+}
+
+fn write_any_float(value: f64, ty: Type, out: &mut Vec<u8>) {
     if !value.is_finite() {
         let word = if value.is_nan() { "NaN" } else { "Infinity" };
         out.extend((value < 0.0).then_some(b'-'));
@@ -209,7 +237,14 @@ fn write_float(value: f64, ty: Type, out: &mut Vec<u8>) {
     out.extend_from_slice(spelled.as_bytes());
 }
 
-fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
+#[inline]
+pub fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
+    let pair = |value: u64| [b'0' + (value / 10) as u8, b'0' + (value % 10) as u8];
+    match (width, value) {
+        (2, ..100) => return out.extend_from_slice(&pair(value)),
+        (4, ..10_000) => return out.extend_from_slice([pair(value / 100), pair(value % 100)].as_flattened()),
+        _ => {}
+    }
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(value);
     out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
@@ -269,5 +304,30 @@ fn write_interval(interval: Interval, out: &mut Vec<u8>) {
         out.extend((previous != 0).then_some(b' '));
         out.extend(if interval.micros < 0 { Some(b'-') } else { (previous < 0).then_some(b'+') });
         write_clock(interval.micros.unsigned_abs(), out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn everyday_floats_are_spelled_as_all_others_are() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..50_000 {
+            // Few bits make ties between two spellings, and one bit makes a power of two.
+            let bits = random.random_range(1..=53);
+            let binary = random.random_range(1..1_u64 << bits) as f64 * 2_f64.powi(random.random_range(-12..52) - bits);
+            let decimal = f64::from(random.random_range(-999..999)) * 10_f64.powi(random.random_range(-6..15));
+            for value in [binary, decimal, decimal.next_up()] {
+                for (value, ty) in [(value, Type::Float8), (f64::from(value as f32), Type::Float4)] {
+                    let mut expected = Vec::new();
+                    write_any_float(value, ty, &mut expected);
+                    assert_eq!(to_string(&value.into(), ty, &Zone::Fixed(0)).as_bytes(), expected, "{value}");
+                }
+            }
+        }
     }
 }

@@ -31,6 +31,22 @@ pub fn check_size(bytes: usize) -> Result<()> {
         .hint("Build shorter strings, or spread the text over more rows."))
 }
 
+/// Appends to the bytes of a batch, if there is room.
+#[inline]
+pub fn append(out: &mut Vec<u8>, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let bytes = bytes.as_ref();
+    check_size(out.len() + bytes.len())?;
+    out.extend_from_slice(bytes);
+    Ok(())
+}
+
+/// What became of a row whose text or array is written in place.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Written {
+    Value,
+    Null,
+}
+
 /// Unlike a [`Value`], it borrows its text, and a `Decimal` knows its scale.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell<'a> {
@@ -281,13 +297,15 @@ enum Sink {
 struct Strings {
     offsets: Vec<i32>,
     data: Vec<u8>,
+    /// Whether bytes were written that are not yet known to be UTF-8.
+    is_unchecked: bool,
 }
 
 impl Strings {
     fn with_capacity(rows: usize) -> Self {
         let mut offsets = Vec::with_capacity(rows + 1);
         offsets.push(0);
-        Self { offsets, data: Vec::new() }
+        Self { offsets, data: Vec::new(), is_unchecked: false }
     }
 
     #[inline]
@@ -367,6 +385,18 @@ impl Builder {
         Ok(())
     }
 
+    /// Lets `write` append a text or an array to those that are there. It must leave them as they are.
+    #[inline]
+    pub fn write(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<Written>) -> Result<()> {
+        let (Sink::Text(sink) | Sink::Bytes(sink)) = &mut self.sink else { return Err(self.mismatch()) };
+        sink.is_unchecked = true;
+        let written = write(&mut sink.data)?;
+        check_size(sink.data.len())?;
+        sink.offsets.push(sink.data.len() as i32);
+        self.nulls.append(written == Written::Value);
+        Ok(())
+    }
+
     pub fn push_null(&mut self) -> Result<()> {
         match &mut self.sink {
             Sink::Bool(sink) => sink.append(false),
@@ -398,7 +428,10 @@ impl Builder {
             Sink::Interval(values) => array_of(values, nulls),
             Sink::Text(mut strings) => {
                 let (offsets, data) = strings.finish();
-                // SAFETY: only `push_text` adds to this sink, a whole `str` and its end offset at a time.
+                if strings.is_unchecked {
+                    return Arc::new(StringArray::new(offsets, data, nulls));
+                }
+                // SAFETY: only `push_text` has added to this sink, a whole `str` and its end offset at a time.
                 Arc::new(unsafe { StringArray::new_unchecked(offsets, data, nulls) })
             }
             Sink::Bytes(mut strings) => {

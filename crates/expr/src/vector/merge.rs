@@ -62,6 +62,11 @@ fn interleave(pieces: &[Piece], rows: usize, ty: Type) -> Result<ArrayRef> {
         taken.set_indices().for_each(|row| sources[row] = view);
     }
     let mut merged = Builder::new(ty, rows);
-    sources.iter().enumerate().try_for_each(|(row, source)| merged.push(&source.cell(row)))?;
+    for (row, source) in sources.into_iter().enumerate() {
+        match ty.layout() {
+            Layout::Text if !source.is_null(row) => merged.push_text(source.text(row))?,
+            _ => merged.push(&source.cell(row))?,
+        }
+    }
     Ok(merged.finish())
 }
