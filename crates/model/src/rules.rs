@@ -58,6 +58,8 @@ pub enum Rule {
     SumWithoutZeros,
     /// Computes several sums of one integer plus a constant from that integer's sum and count.
     SumOffsetFactoring,
+    /// Makes an ordered `array_agg` of only the first rows of each group, if only its first elements are used.
+    ArrayAggTopN,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
@@ -122,6 +124,14 @@ pub enum Rule {
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.
     RuntimeKeyFilter,
+    /// Makes a saturated run-time filter again, at the size that the true number of its keys calls for.
+    LargeKeyFilter,
+    /// Applies a run-time filter before a motion, to rows or keys that no scan has.
+    IntermediateKeyFilter,
+    /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
+    PredicateTransfer,
+    /// Drops the rows that an anti join on a dense integer key would drop before they move, by a bitmap of the other side's keys.
+    AntiJoinPrefilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
@@ -158,8 +168,17 @@ pub enum Rule {
     PartialRanking,
     /// Computes totals over whole window partitions by a grouping and a join.
     WindowToAggregate,
-    /// Cuts a huge window partition into pieces that the segments share, for running counts and sums.
-    ParallelPrefixSum,
+    /// Computes a window over one row for each group of peers, if those are few, and joins the results back on.
+    WindowOverPeerGroups,
+    /// Cuts a huge window partition into ranges of its order, which the segments share.
+    #[strum(to_string = "piecewise_window", serialize = "parallel_prefix_sum")]
+    PiecewiseWindow,
+    /// Reads a window's common partition keys apart from the rest, so that only their rows are sampled and cut.
+    CommonKeyWindowSplit,
+    /// Counts the rows with each value before a huge group's percentiles or mode are found.
+    WeightedPercentiles,
+    /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
+    PercentileCoarsening,
 
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
@@ -180,10 +199,14 @@ pub enum Rule {
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
     BandJoin,
+    /// Looks up a join on one key or another in an index for each, instead of trying every pair.
+    DisjunctiveJoin,
     /// Holds the build side of a semi, anti or mark join on one integer as a bitmap.
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
+    PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.
     BuildSideReordering,
     /// Leaves a join's probe side unread when its build side is empty.
@@ -210,6 +233,8 @@ pub enum Rule {
     RadixSort,
     /// Sorts mostly distinct strings by their first bytes, before it ranks any.
     StringPrefixSort,
+    /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
+    HashedWindowPartitions,
     /// Lets a motion in a large cluster borrow spare memory for larger messages.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

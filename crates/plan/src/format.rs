@@ -10,8 +10,9 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator,
-    PartitionTopN, Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
+    NodeMetrics, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges, Routing,
+    RuntimeFilter, RuntimeFilterId, Scan, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -107,8 +108,13 @@ model::formats! {
             1 => aggregates: Vec<(Column, Aggregate)>,
             2 => partial: bool,
         },
+        #[since(V2)] 36 => Prefilter(0 => prefilter: Prefilter),
+        #[since(V2)] 37 => ApplyFilter { 0 => id: RuntimeFilterId, 1 => key: Vec<Expr> },
         12 => Window(0 => window: Window),
         13 => PartitionTopN(0 => partition_top_n: PartitionTopN),
+        #[since(V2)] 39 => RangePartition(0 => range_partition: RangePartition),
+        #[since(V2)] 40 => PiecewiseWindow(0 => piecewise_window: PiecewiseWindow),
+        #[since(V2)] 41 => Coarsen(0 => coarsen: Coarsen),
         14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
         15 => Limit { 0 => offset: u64, 1 => limit: Option<u64> },
         16 => UnionAll { 0 => columns: Vec<Column> },
@@ -156,13 +162,36 @@ model::formats! {
         3 => is_dense: bool,
     }
 
+    struct Ranges {
+        0 => partition_by: Vec<Expr>,
+        1 => order_by: Vec<SortKey>,
+        2 => least_piece_rows: u32,
+        3 => exchange: MotionId,
+    }
+
+    struct RangePartition {
+        0 => ranges: Ranges,
+        1 => piece: Column,
+        2 => segment: Column,
+        3 => may_part_peers: bool,
+        4 => edge_rows: u32,
+    }
+
+    struct PiecewiseWindow { 0 => window: Window, 1 => piece: Column, 2 => exchange: MotionId }
+    struct Coarsen { 0 => ranges: Ranges, 1 => coarse: Column, 2 => fractions: Vec<f64>, 3 => count_exchange: MotionId }
+
     newtype RuntimeFilterId(u16)
 
     struct RuntimeFilter {
         0 => id: RuntimeFilterId,
         1 => basis: FilterBasis,
         2 => exchange: Option<MotionId>,
+        #[since(V2)] 3 => enlargement: Option<Enlargement>,
+        #[since(V2)] 4 => is_negated: bool,
     }
+
+    struct Enlargement { 0 => most_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }
+    struct Prefilter { 0 => keys: Vec<JoinKey>, 1 => filter: RuntimeFilter }
 
     enum FilterBasis {
         0 => Keys(0 => positions: Vec<usize>),

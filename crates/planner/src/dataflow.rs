@@ -26,6 +26,9 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         Operator::Project(exprs) => extended(firsts(exprs)),
         Operator::Fetch(fetch) => extended(firsts(&fetch.columns)),
         Operator::Window(window) => extended(firsts(&window.calls)),
+        Operator::PiecewiseWindow(piecewise) => extended(firsts(&piecewise.window.calls)),
+        Operator::RangePartition(partition) => extended(vec![partition.piece, partition.segment]),
+        Operator::Coarsen(coarsen) => extended(vec![coarsen.coarse]),
         Operator::Join(join) => match join.kind {
             JoinKind::LeftSemi | JoinKind::LeftAnti => inputs[0].to_vec(),
             JoinKind::RightSemi | JoinKind::RightAnti => inputs[1].to_vec(),
@@ -34,6 +37,8 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         },
         Operator::With { .. } => inputs[1].to_vec(),
         Operator::Filter(_)
+        | Operator::Prefilter(_)
+        | Operator::ApplyFilter { .. }
         | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
@@ -54,11 +59,18 @@ pub fn read(operator: &Operator) -> ColumnSet {
         Operator::Join(join) => {
             columns_of(join.keys.iter().flat_map(|key| [&key.probe, &key.build]).chain(&join.residual))
         }
+        Operator::Prefilter(prefilter) => columns_of(prefilter.keys.iter().flat_map(|key| [&key.probe, &key.build])),
+        Operator::ApplyFilter { key, .. } => columns_of(key),
         Operator::Aggregate { keys, aggregates, .. } => {
             let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).flat_map(Expr::columns);
             keys.iter().map(|key| key.id).chain(arguments).collect()
         }
         Operator::Window(window) => columns_of(window.exprs()),
+        Operator::PiecewiseWindow(piecewise) => {
+            columns_of(piecewise.window.exprs()).into_iter().chain([piecewise.piece.id]).collect()
+        }
+        Operator::RangePartition(partition) => columns_of(partition.ranges.exprs()),
+        Operator::Coarsen(coarsen) => columns_of(coarsen.ranges.exprs()),
         Operator::PartitionTopN(list) => columns_of(list.partition_by.iter().chain([&list.sort_key.expr])),
         Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
         Operator::Motion(motion) => match &motion.routing {

@@ -8,7 +8,7 @@ use plan::physical::{Gang, Node, Operator, Plan};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
-use crate::operators::{aggregate, fetch, join, partition_top_n, sort, window};
+use crate::operators::{aggregate, fetch, join, partition_top_n, ranges, sort, window};
 use crate::runtime::phases::{self, Sink};
 
 /// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
@@ -45,7 +45,7 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
             Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),
-            Sink::Results => MemoryNeed::default(),
+            Sink::Prefilter(_) | Sink::Results => MemoryNeed::default(),
         };
         let mut drained = MemoryNeed::default();
         let flowing = sizer.flowing(phase.input, phase.gang, &mut drained);
@@ -86,7 +86,9 @@ impl Sizer {
     /// What `node` keeps between phases.
     fn held(&self, node: &Node, gang: Gang) -> MemoryNeed {
         let (bytes, to_spill) = match node.operator.properties().flow {
-            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Recursive => return MemoryNeed::default(),
+            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Prefilter | Flow::Recursive => {
+                return MemoryNeed::default();
+            }
             Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
             Flow::HashJoin | Flow::Breaker(_) if gang == Gang::Coordinator => return MemoryNeed::default(),
             Flow::HashJoin => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
@@ -94,6 +96,12 @@ impl Sizer {
                 (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node))
             }
             Flow::Breaker(BreakerKind::Sort) => (self.bytes(node, gang, INDEX_BYTES), sort::minimum_memory(node)),
+            Flow::Breaker(BreakerKind::RangePartition | BreakerKind::Coarsen) => {
+                (self.bytes(&node.inputs[0], gang, 0), ranges::MINIMUM_BYTES)
+            }
+            Flow::Breaker(BreakerKind::PiecewiseWindow) => {
+                (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node) + ranges::MINIMUM_BYTES)
+            }
             Flow::Breaker(BreakerKind::Window) => {
                 (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node))
             }
@@ -138,6 +146,9 @@ impl Sizer {
             | Operator::Aggregate { partial: false, .. }
             | Operator::Sort { .. }
             | Operator::Window(_)
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_)
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }
@@ -147,6 +158,8 @@ impl Sizer {
             | Operator::ParseCopy(_)
             | Operator::Series { .. }
             | Operator::Filter(_)
+            | Operator::Prefilter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Limit { .. }
             | Operator::UnionAll { .. }

@@ -91,6 +91,18 @@ impl Run {
                 }
                 Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
             }
+            Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
+                let workers = input(0)?;
+                if let Operator::ApplyFilter { id, key } = &node.operator
+                    && let Some(filter) = self.filters.lock().get(id).map(join::ReadyFilter::filter)
+                {
+                    return workers
+                        .into_iter()
+                        .map(|rows| join::apply_filter(node, key, &filter, context, rows))
+                        .collect();
+                }
+                Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?))
+            }
             Operator::Aggregate { partial: true, .. } => {
                 let workers = input(0)?;
                 let setup = self.local.setup(node, workers.len());
@@ -102,7 +114,12 @@ impl Run {
                 let lists = partition_top_n::partition_top_n(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }
-            Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
+            Operator::Aggregate { .. }
+            | Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::PiecewiseWindow(_)
+            | Operator::RangePartition(_)
+            | Operator::Coarsen(_) => {
                 let (breaker, workers) = match self.take_prepared(node)? {
                     Prepared::Breaker { breaker, workers } => (breaker, workers),
                     Prepared::Ranges(ranges) => return self.open_by_ranges(node, &ranges, width),

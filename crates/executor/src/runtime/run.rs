@@ -3,6 +3,7 @@
 //! Invariant: everything that the query holds here is owned by the future of [`crate::Executor::run`] or by tasks that it
 //! owns, so dropping that future frees it all.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -16,8 +17,8 @@ use plan::logical::CteId;
 use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, RuntimeFilterId};
 use tokio::sync::mpsc;
 
-use crate::operator::{Breaker, Writer};
-use crate::operators::{aggregate, join, motion, sort, window};
+use crate::operator::{Breaker, Collective, Writer};
+use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
@@ -115,6 +116,7 @@ impl Run {
                 } else {
                     feeders.await?;
                 }
+                self.filters.lock().retain(|_, filter| !filter.is_spent);
                 if let Sink::Build(node) = phase.sink {
                     self.skip_probe_side_if_empty(node).await?;
                 }
@@ -160,9 +162,14 @@ impl Run {
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
             }
-            if let Operator::Join(join) = &node.operator {
-                // Every scan that could use them has been opened by now.
-                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+            // Every scan that could use them has been opened by now. One that still runs ends with this phase.
+            for made in node.operator.runtime_filters() {
+                if let Entry::Occupied(mut filter) = self.filters.lock().entry(made.id) {
+                    filter.get_mut().is_spent = true;
+                    if !filter.get().is_in_use() {
+                        filter.remove();
+                    }
+                }
             }
             Ok(())
         })
@@ -172,25 +179,47 @@ impl Run {
         match phase.sink {
             Sink::Build(node) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites)?;
+                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, &self.local.tuning)?;
                 self.write_all(node, workers, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
-                    let (id, ready) = filter.complete(&self.local).await?;
-                    self.filters.lock().insert(id, ready);
+                    self.complete_filter(filter).await?;
                 }
+            }
+            Sink::Prefilter(node) => {
+                let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
+                let memory = &self.local.meter(node).memory;
+                let sites = self.local.grid.size(phase.gang).into();
+                let filter = join::FilterCollector::new(
+                    &plan.filter,
+                    phase.input.estimated_rows,
+                    sites,
+                    memory,
+                    &self.local.tuning,
+                );
+                let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
+                self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
+                self.complete_filter(filter).await?;
             }
             Sink::Breaker(node, kind) => {
                 let setup = self.local.setup(node, width);
-                let breaker = match kind {
-                    BreakerKind::Sort => sort::sort(node, &setup)?,
-                    BreakerKind::Window => window::window(node, &setup)?,
-                    BreakerKind::Aggregate => aggregate::complete(node, &setup)?,
+                let collective = |it: Arc<dyn Collective>| (it.clone() as Arc<dyn Breaker>, Some(it));
+                let (breaker, collective) = match kind {
+                    BreakerKind::Sort => (sort::sort(node, &setup)?, None),
+                    BreakerKind::Window => (window::window(node, &setup)?, None),
+                    BreakerKind::PiecewiseWindow => collective(window::piecewise_window(node, &setup)?),
+                    BreakerKind::RangePartition => collective(ranges::partition::range_partition(node, &setup)?),
+                    BreakerKind::Coarsen => collective(ranges::coarsen::coarsen(node, &setup)?),
+                    BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
                 let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
                 let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
+                let breaker = match collective {
+                    Some(collective) => self.run_rounds(node, collective, workers).await?,
+                    None => breaker,
+                };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
             }
             Sink::Spool(node) => {
@@ -218,6 +247,12 @@ impl Run {
         Ok(())
     }
 
+    async fn complete_filter(&self, filter: join::FilterCollector) -> Result<()> {
+        let ready = filter.complete(&self.local).await?;
+        self.filters.lock().extend(ready);
+        Ok(())
+    }
+
     /// Drains each worker into a writer of its own, and counts the rows.
     async fn write_all(
         &self,
@@ -242,7 +277,7 @@ impl Run {
     }
 
     /// The calling task is the first worker, so that a small pipeline wakes no other thread.
-    async fn run_workers<T: Send + 'static>(
+    pub async fn run_workers<T: Send + 'static>(
         &self,
         workers: Vec<impl Future<Output = Result<T>> + Send + 'static>,
     ) -> Result<Vec<T>> {

@@ -223,7 +223,10 @@ impl Planner<'_> {
             Operator::Motion(_) => (0.0, 5.0 * input + 2.5 * output),
             // A top-N keeps a row until later ones displace it.
             Operator::Sort { limit: Some(_), .. } => (input.min(4.0 * output), 0.0),
-            Operator::Sort { .. } | Operator::Window(_) => (input, 0.0),
+            Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::RangePartition(_)
+            | Operator::PiecewiseWindow(_) => (input, 0.0),
             Operator::Join(_) if below.position == 1 => (input, output),
             Operator::Join(_) | Operator::Filter(_) | Operator::PartitionTopN(_) | Operator::Series { .. } => {
                 (0.0, output)
@@ -328,6 +331,8 @@ fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
             own.columns.iter().any(|(column, _)| scan.widths.contains_key(&column.id)).then(Vec::new)
         }
         Operator::Recursive { .. } => None,
+        // Its source is a second reading of some scan, for keys alone.
+        Operator::Prefilter(_) => Some([vec![0], way_to(&path.inputs[0], scan)?].concat()),
         _ => path.inputs.iter().enumerate().find_map(|(position, input)| {
             let mut way = way_to(input, scan)?;
             way.insert(0, position);
@@ -399,7 +404,10 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
         }
         Operator::Filter(_)
         | Operator::Join(_)
+        | Operator::Prefilter(_)
         | Operator::Window(_)
+        | Operator::RangePartition(_)
+        | Operator::PiecewiseWindow(_)
         | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
@@ -422,7 +430,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
 fn is_stopped_by(operator: &Operator, input: usize) -> bool {
     match operator.properties().flow {
         plan::Flow::Streaming => false,
-        plan::Flow::HashJoin => input == 1,
+        plan::Flow::HashJoin | plan::Flow::Prefilter => input == 1,
         _ => true,
     }
 }
