@@ -185,8 +185,9 @@ TOO_LARGE = {
     "huge_statement": undone(lambda: "SELECT '%s'" % ("x" * 100 * MB)),
     "huge_literal": undone(lambda: "SELECT count(*) FROM shipper WHERE name = '%s'" % ("x" * 50 * MB)),
     "patterns": query("SELECT count(*) FROM shipper WHERE shipper_id < 100 AND (%s)" % " OR ".join(rf"name ~ '(\w{{200}}){{20}}{n}'" for n in range(300))),
-    # Nothing reserves the positions at which a group could end, so only the guard can stop this one.
     "submatches": query("SELECT max(length(substring(repeat('a', 15000000 - shipper_id::int) FROM '^a*(a*)$'))) FROM shipper WHERE shipper_id < 9"),
+    # Nothing reserves the positions at which a repeated choice could end, so only the guard can stop this one.
+    "repeated_choice": query("SELECT max(length(substring(repeat('a', 15000000 - shipper_id::int) FROM '^(?:a+|b)*(a*)$'))) FROM shipper WHERE shipper_id < 9"),
     "long_literal": undone(lambda: "SELECT count(*) FROM shipper WHERE name = '%s'" % ("x" * 10 * MB)),
     "repeated_parameter": undone("SELECT count(*) FROM shipper WHERE name IN (%s)" % ", ".join(["$1"] * 300), lambda: "x" * 10 * MB),
     "sunk_literal": undone(lambda: "SELECT count(*) FROM (%s) u WHERE name = '%s'" % (" UNION ALL ".join(["SELECT name FROM shipper"] * 300), "x" * 10 * MB)),

@@ -10,6 +10,7 @@ use std::borrow::Cow;
 
 use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
+use crate::byte_search::find_byte;
 use crate::padding::{missing_blanks, without_padding};
 use crate::vector::cell::{Cell, MAX_BATCH_BYTES, check_size};
 
@@ -63,12 +64,14 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
     check_size(array.len())
 }
 
-/// Adds an element to an array of text.
+/// Adds an element to an array of text. No text has a zero to escape.
 #[inline]
 pub(crate) fn push_text(text: &str, array: &mut Vec<u8>) -> Result<()> {
     check_size(array.len() + text.len() + 2)?;
     array.push(PRESENT);
-    push_string(text.as_bytes(), array);
+    debug_assert!(!text.contains('\0'), "text has a NUL");
+    array.extend_from_slice(text.as_bytes());
+    array.push(0);
     Ok(())
 }
 
@@ -121,7 +124,6 @@ fn in_float_order(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
-#[inline]
 fn push_string(bytes: &[u8], out: &mut Vec<u8>) {
     for part in bytes.split_inclusive(|&byte| byte == 0) {
         out.extend_from_slice(part);
@@ -155,6 +157,12 @@ impl<'a> Elements<'a> {
         Self { rest: array, ty, width }
     }
 
+    /// The elements of another array of the same type.
+    #[inline]
+    pub fn with_bytes<'b>(&self, array: &'b [u8]) -> Elements<'b> {
+        Elements { rest: array, ty: self.ty, width: self.width }
+    }
+
     /// Those that are left.
     pub fn bytes(&self) -> &'a [u8] {
         self.rest
@@ -185,9 +193,9 @@ impl<'a> Iterator for Elements<'a> {
             (ABSENT, _) => 1,
             (_, Some(width)) => 1 + width,
             (_, None) => {
-                let mut length = 1 + first_zero(self.rest)?;
+                let mut length = 1 + find_byte(0, self.rest)?;
                 while self.rest.get(length) == Some(&ESCAPE) {
-                    length += 1 + first_zero(&self.rest[length..])?;
+                    length += 1 + find_byte(0, &self.rest[length..])?;
                 }
                 length
             }
@@ -199,18 +207,6 @@ impl<'a> Iterator for Elements<'a> {
     fn count(self) -> usize {
         let is_plain = self.width.is_none() && memchr::memchr2(ABSENT, ESCAPE, self.rest).is_none();
         if is_plain { memchr::memchr_iter(0, self.rest).count() } else { self.fold(0, |count, _| count + 1) }
-    }
-}
-
-/// Most elements are short, so their first bytes are tested together, without a call.
-#[inline]
-fn first_zero(bytes: &[u8]) -> Option<usize> {
-    const ONES: u128 = u128::MAX / 255;
-    let Some(&first) = bytes.first_chunk() else { return bytes.iter().position(|&byte| byte == 0) };
-    let first = u128::from_le_bytes(first);
-    match first.wrapping_sub(ONES) & !first & ONES << 7 {
-        0 => memchr::memchr(0, bytes),
-        zeros => Some(zeros.trailing_zeros() as usize / 8),
     }
 }
 
@@ -241,9 +237,9 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
         }
         _ if let Type::Char(Some(_)) = ty => without_padding(String::from_utf8_lossy(&bytes[..bytes.len() - 1])).into(),
         Layout::Text => match str::from_utf8(text_bytes(element)) {
- Ok(text) => text.into(),
- Err(_) => String::from_utf8_lossy(text_bytes(element)).into(),
-},
+            Ok(text) => text.into(),
+            Err(_) => String::from_utf8_lossy(text_bytes(element)).into(),
+        },
         Layout::Bytes => {
             let is_escape = |at: usize| at > 0 && bytes[at - 1] == 0;
             (0..bytes.len() - 1).filter(|&at| !is_escape(at)).map(|at| bytes[at]).collect::<Vec<u8>>().into()

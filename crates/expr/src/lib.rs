@@ -25,6 +25,7 @@ macro_rules! fail {
 
 mod aggregate;
 mod array;
+mod byte_search;
 mod context;
 mod errors;
 mod eval;

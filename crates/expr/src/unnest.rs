@@ -25,17 +25,19 @@ impl Unnester {
     pub fn take(&mut self, places: impl ExactSizeIterator<Item = (usize, usize)>) -> Result<ArrayRef> {
         let element_type = element_of(self.ty);
         let mut column = Builder::new(element_type, places.len());
+        let no_elements = Elements::like(&[], element_type);
+        let is_text = element_type == Type::Text;
         for (row, place) in places {
             if row != self.row {
                 (self.row, self.passed, self.passed_bytes) = (row, 0, 0);
             }
             let held = row.min(self.arrays.len() - 1);
             let array = if self.arrays.is_valid(held) { self.arrays.value(held) } else { &[] };
-            let mut rest = Elements::like(&array[self.passed_bytes..], element_type);
+            let mut rest = no_elements.with_bytes(&array[self.passed_bytes..]);
             let element = rest.nth(place - self.passed);
             (self.passed, self.passed_bytes) = (place + 1, array.len() - rest.bytes().len());
             match element {
-                Some(element) if element_type == Type::Text && !array::is_null(element) => {
+                Some(element) if is_text && !array::is_null(element) => {
                     column.write(|out| append(out, array::text_bytes(element)).map(|()| Written::Value))?;
                 }
                 _ => column.push(&element.map_or(Cell::Null, |element| array::cell(element, element_type)))?,

@@ -21,7 +21,8 @@ const TYPES: [Type; 18] = [
     decimal(20, 4), decimal(38, 2), Type::Numeric, Type::Text, Type::Char(Some(4)), Type::Date, Type::Timestamp,
     Type::TimestampTz, Type::Interval, Type::Int4,
 ];
-const WORDS: [&str; 13] = ["", "%a%", "%b%%", "day", "a", "ab", "12", "a%", "%b", "é_", "year", "epoch", "month"];
+const WORDS: [&str; 16] =
+    ["", "%a%", "%_a_%", "%e_r%", "ÉaB", "%b%%", "day", "a", "ab", "12", "a%", "%b", "é_", "year", "epoch", "month"];
 
 fn random_value(random: &mut StdRng, ty: Type, is_tame: bool) -> Value {
     let mut integer = |limit: i128| match random.random_range(0..if is_tame { 1 } else { 4 }) {
@@ -63,9 +64,8 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
         use CompareOp::*;
         [Eq, NotEq, Lt, LtEq, Gt, GtEq, NotDistinct]
     };
-    const NAMES: &str =
-        "+ - * / % + - * || ~~ !~~* ~ extract date_part date_trunc round trunc substr greatest least nullif";
-    const UNARY_NAMES: &str = "- abs floor ceil round sqrt ln";
+    const NAMES: &str = "+ - * / % + - * || ~~ !~~* ~ extract date_part date_trunc round trunc substr greatest least nullif strpos to_char concat";
+    const UNARY_NAMES: &str = "- abs floor ceil round sqrt ln lower upper";
     if depth == 0 {
         let position = random.random_range(0..TYPES.len());
         return match random.random_range(0..20) {
@@ -74,7 +74,7 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
             _ => Column { id: ColumnId(position as u32), ty: TYPES[position] }.into(),
         };
     }
-    let shape = random.random_range(0..15);
+    let shape = random.random_range(0..17);
     loop {
         let [a, b] = [depth - 1, random.random_range(0..depth)].map(|depth| random_expr(random, depth));
         let (a, b) = if random.random() { (a, b) } else { (b, a) };
@@ -101,6 +101,19 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
                 let items =
                     (0..random.random_range(1..20)).map(|_| Expr::Literal(random_value(random, b.ty(), true), b.ty()));
                 in_list(a, items.chain([b.clone()]).collect())
+            }
+            // The same value is needed for all rows, for some, and for some of those.
+            15 | 16 => {
+                let first = Expr::Case {
+                    branches: vec![(condition(random), a.clone())],
+                    otherwise: Box::new(Expr::null(a.ty())),
+                };
+                let is_missing = Expr::IsNull(Box::new(if shape == 15 { a.clone() } else { first.clone() }));
+                let guard = Expr::Or(vec![is_missing, condition(random)]);
+                Ok(Expr::Case {
+                    branches: vec![(guard, Expr::Coalesce(vec![first, a.clone()]))],
+                    otherwise: Box::new(a),
+                })
             }
             7 => call(UNARY_NAMES.split(' ').choose(random).unwrap(), vec![a]),
             _ => call(NAMES.split(' ').choose(random).unwrap(), vec![a, b]),

@@ -255,6 +255,8 @@ pub enum Rule {
     DateLookupTable,
     /// Makes a dictionary of the results of a CASE that chooses among constant texts.
     CaseToDictionary,
+    /// Matches a simple regular expression without some or all of its automata.
+    RegexShortcuts,
     /// Looks a value up in a hash set of an IN list's constants.
     HashedInList,
 }

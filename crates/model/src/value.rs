@@ -22,30 +22,36 @@ pub struct Numeric {
 impl Numeric {
     const APPROXIMATE_BIT: u32 = 6;
 
+    #[inline]
     pub const fn new(mantissa: i128, scale: u8) -> Self {
         Self { mantissa, scale, is_approximate: false }
     }
 
     #[must_use]
+    #[inline]
     pub const fn approximate(self) -> Self {
         Self { is_approximate: true, ..self }
     }
 
     /// Packs the scale and the `is_approximate` flag into one byte.
+    #[inline]
     pub fn header(self) -> u8 {
         self.scale | u8::from(self.is_approximate) << Self::APPROXIMATE_BIT
     }
 
+    #[inline]
     pub fn with_header(mantissa: i128, header: u8) -> Self {
         let bit = 1 << Self::APPROXIMATE_BIT;
         Self { mantissa, scale: header & !bit, is_approximate: header & bit != 0 }
     }
 
+    #[inline]
     pub fn pack(self) -> i256 {
         i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
     /// The bits beneath a NULL give any scale and mantissa, so a kernel must skip those rows or test them.
+    #[inline]
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
         Self::with_header(low as i128, high as u8)
@@ -79,10 +85,12 @@ impl Interval {
     pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
     /// Arrow's third field is named for nanoseconds; it holds PostgreSQL's microseconds, for their range.
+    #[inline]
     pub fn pack(self) -> IntervalMonthDayNano {
         IntervalMonthDayNano::new(self.months, self.days, self.micros)
     }
 
+    #[inline]
     pub fn unpack(bits: IntervalMonthDayNano) -> Self {
         Self { months: bits.months, days: bits.days, micros: bits.nanoseconds }
     }

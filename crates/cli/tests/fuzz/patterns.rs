@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(34) {
+        let body = match dice.below(35) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -212,6 +212,12 @@ impl Scope<'_> {
                 let keys =
                     format!("(SELECT {} AS k FROM {}{only}) known", dice.pick(&other.columns[..3]).sql, other.sql);
                 format!("{id}, {} FROM {from} WHERE NOT EXISTS (SELECT FROM {keys} WHERE k = {}) {and}", key(), key())
+            }
+            33 => {
+                let text = scope.column(|kind| kind == Text).unwrap_or_else(|| scope.leaf(Text)).sql;
+                let regex = dice.pick(&["(.*) (.*)", "([a-p]+?)([0-9]*)", "([0-9]|a)+.", "^(.)[^1]*1", "[^a ]+"]);
+                let part = format!("length(substring(lower({text}) FROM '{regex}'))");
+                format!("{part}, CASE WHEN {} THEN {part} ELSE -{part} END FROM {from}{filter}", scope.condition())
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -520,12 +520,20 @@ SELECT max(md5(tag)) FROM fact;
 SELECT max(length(tag || (random() * 0)::int)) FROM fact;
 -- fires: date_lookup_table
 SELECT max(to_char(day, 'Day')), sum(extract(week FROM at)) FROM fact;
+-- fires: date_lookup_table
+SELECT to_char(at, 'YYYY-MM "HH" Dy'), count(*) FROM fact GROUP BY 1;
+-- does not fire: date_lookup_table
+SELECT to_char(at, 'YYYY-MM AM'), count(*) FROM fact GROUP BY 1;
 -- does not fire: date_lookup_table
 SELECT max(day + 1), sum(extract(hour FROM at)) FROM fact;
 -- fires: case_to_dictionary
 SELECT CASE WHEN a > 2 THEN 'high' WHEN a > 0 THEN 'low' END FROM tiny;
 -- does not fire: case_to_dictionary
 SELECT CASE WHEN id > 2 THEN 'high' ELSE name END FROM dim;
+-- fires: regex_shortcuts
+SELECT regexp_replace(name || 'é', '[^a-m]+', '-', 'g'), regexp_count(name || 'éé', '\D', 2), substring(name FROM '(.*)\d') FROM dim;
+-- does not fire: regex_shortcuts
+SELECT substring(name FROM 'n?(?:na)?'), substring(name FROM '\w+?') FROM dim;
 -- fires: hashed_in_list
 SELECT name IN ('name 1', 'name 2', NULL) FROM dim;
 -- does not fire: hashed_in_list

@@ -126,9 +126,22 @@ impl Generator {
         let widest: usize = self.sources.iter().filter_map(repeated).map(|column| widest_value(column)).sum();
         let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
         let mut pending = Pending::default();
+        // These are the bounds of `unnest`, whose series are many and short.
+        let integers = bounds.each_ref().map(|bound| bound.as_any().downcast_ref::<Int32Array>());
         for row in 0..batch.rows() {
-            let [start, stop, step] = [0, 1, 2].map(|bound| Value::from_array(&bounds[bound], row));
-            let Some(walk) = self.walk(start, stop, step)? else { continue };
+            let walk = match integers {
+                [Some(start), Some(stop), Some(step)]
+                    if [start, stop, step].iter().all(|bound| bound.is_valid(row)) =>
+                {
+                    let value = |bound: &Int32Array| Value::Int(bound.value(row).into());
+                    self.walk(value(start), value(stop), value(step))?
+                }
+                _ => {
+                    let value = |bound: usize| Value::from_array(&bounds[bound], row);
+                    self.walk(value(0), value(1), value(2))?
+                }
+            };
+            let Some(walk) = walk else { continue };
             let mut value = Some(walk.start);
             let mut number = 0;
             while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
@@ -161,6 +174,7 @@ impl Generator {
     }
 
     /// `None` if a bound is NULL.
+    #[inline]
     fn walk(&self, start: Value, stop: Value, step: Value) -> Result<Option<Walk>> {
         let walk = match (start, stop, step) {
             (Value::Int(start), Value::Int(stop), Value::Int(step)) => {

@@ -49,7 +49,7 @@ impl Projection {
         let source = match expr.as_column().and_then(|column| self.input.iter().position(|&id| id == column.id)) {
             Some(position) => ProjectedColumn::Input(position),
             None => {
-                assert!(self.computed.get().is_none(), "a projection grew after it was first applied");
+                self.computed.take();
                 self.computed_count += 1;
                 ProjectedColumn::Computed(self.computed_count - 1)
             }

@@ -17,6 +17,7 @@ use super::dictionary::{MAX_TABLE_BYTES, Table};
 use super::sharing::Known;
 use super::{Input, Node};
 use crate::functions::{Meaning, Overload, resolved};
+use crate::template::datetime::Template;
 use crate::time::DATES;
 use crate::time::unit::Unit;
 use crate::vector::Datum;
@@ -69,6 +70,13 @@ fn of_day(expr: &Expr, source: &mut Option<Column>, nodes_left: &mut usize) -> O
             let args = vec![unit.clone(), cast(day(column)?, Type::Timestamp)];
             Some(Expr::Call { name: name.clone(), args, ty: *ty })
         }
+        Expr::Call { name, args, ty }
+            if let (Some(Meaning::TimestampText), [at, template]) = (expr.meaning(), &args[..])
+                && let Some(column) = timestamp(at).filter(|_| shows_only_the_date(template)) =>
+        {
+            let args = vec![cast(day(column)?, Type::Timestamp), template.clone()];
+            Some(Expr::Call { name: name.clone(), args, ty: *ty })
+        }
         Expr::Literal(Value::Text(text), _) if text.len() > MAX_TEXT_BYTES => None,
         Expr::Literal(Value::Bytes(_), _) | Expr::SystemFunctionCall { .. } => None,
         _ => {
@@ -79,6 +87,11 @@ fn of_day(expr: &Expr, source: &mut Option<Column>, nodes_left: &mut usize) -> O
             Some(restated)
         }
     }
+}
+
+fn shows_only_the_date(template: &Expr) -> bool {
+    let Expr::Literal(Value::Text(text), _) = template else { return false };
+    text.len() <= MAX_TEXT_BYTES && Template::new(text).is_ok_and(|template| template.ignores_the_time())
 }
 
 fn ignores_the_time(unit: &Expr) -> bool {

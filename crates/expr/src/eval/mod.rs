@@ -69,8 +69,11 @@ impl EvaluatorList {
         let clock = &Clock::new(context)?;
         let rules = context.rules.clone();
         let roots = memory::refusable(|| {
-            let repeated =
-                &if rules.is_enabled(Rule::CommonSubexpressions) { Repeated::among(exprs) } else { Repeated::default() };
+            let repeated = &if rules.is_enabled(Rule::CommonSubexpressions) {
+                Repeated::among(exprs)
+            } else {
+                Repeated::default()
+            };
             Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
         })?;
         Ok(Self { roots, rules })

@@ -39,7 +39,14 @@ impl<'e> Repeated<'e> {
             pending.extend(expr.children());
         }
         let is_worthwhile = |expr: &Expr| !expr.is_volatile() && !expr.columns().is_empty();
-        Self(counts.into_iter().filter(|&(expr, count)| count > 1 && is_worthwhile(expr)).map(|(expr, _)| expr).zip(0..).collect())
+        Self(
+            counts
+                .into_iter()
+                .filter(|&(expr, count)| count > 1 && is_worthwhile(expr))
+                .map(|(expr, _)| expr)
+                .zip(0..)
+                .collect(),
+        )
     }
 
     pub fn number_of(&self, expr: &Expr) -> Option<usize> {

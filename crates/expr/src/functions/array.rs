@@ -7,7 +7,7 @@ use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Result, Type};
 
 use super::call::Row;
-use super::string::{fields, finder};
+use super::string::Needle;
 use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
@@ -233,12 +233,13 @@ fn to_string(r: Row, out: &mut Vec<u8>) -> Result<Written> {
 fn from_string(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let Some(text) = optional_text(r, 0) else { return Ok(Written::Null) };
     let null = optional_text(r, 2);
-    let mut push = |item| if Some(item) == null { array::push(Cell::Null, Text, out) } else { array::push_text(item, out) };
+    let mut push =
+        |item| if Some(item) == null { array::push(Cell::Null, Text, out) } else { array::push_text(item, out) };
     match optional_text(r, 1) {
         _ if text.is_empty() => {}
         None => text.split_inclusive(|_| true).try_for_each(push)?,
         Some("") => push(text)?,
-        Some(_) => fields(text, &*finder(r)?).try_for_each(push)?,
+        Some(_) => Needle::of(r)?.split(text).try_for_each(push)?,
     }
     WRITTEN
 }

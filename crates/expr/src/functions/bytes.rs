@@ -9,10 +9,10 @@ use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
 use super::call::Row;
 use super::string::span;
-use super::{Overload, function, ok};
+use super::{Overload, WRITTEN, function, ok, writer};
 use crate::ValueReader;
 use crate::value_formats::text::{read_escaped, read_hex, write_hex};
-use crate::vector::cell::{Cell, check_size};
+use crate::vector::cell::{Cell, Written, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("||", &[Bytea, Bytea], Bytea, |r| {
@@ -50,8 +50,8 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("to_hex", &[Int4], Text, |r| ok(format!("{:x}", r.int(0) as i32))).infallible(),
     function("to_hex", &[Int8], Text, |r| ok(format!("{:x}", r.int(0)))).infallible(),
-    function("md5", &[Text], Text, |r| ok(hex(&Md5::digest(r.bytes(0))))).infallible(),
-    function("md5", &[Bytea], Text, |r| ok(hex(&Md5::digest(r.bytes(0))))).infallible(),
+    writer("md5", &[Text], Text, md5).infallible(),
+    writer("md5", &[Bytea], Text, md5).infallible(),
     function("sha224", &[Bytea], Bytea, |r| ok(Sha224::digest(r.bytes(0)).to_vec())).infallible(),
     function("sha256", &[Bytea], Bytea, |r| ok(Sha256::digest(r.bytes(0)).to_vec())).infallible(),
     function("sha384", &[Bytea], Bytea, |r| ok(Sha384::digest(r.bytes(0)).to_vec())).infallible(),
@@ -102,6 +102,11 @@ fn check_utf8(encoding: &str) -> Result<()> {
         "utf8" | "utf-8" | "unicode" => Ok(()),
         _ => Err(SqlError::unsupported(format_args!("the encoding \"{encoding}\""))),
     }
+}
+
+fn md5(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    write_hex(&Md5::digest(r.bytes(0)), out);
+    WRITTEN
 }
 
 fn hex(bytes: &[u8]) -> String {

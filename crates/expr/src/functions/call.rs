@@ -46,6 +46,7 @@ pub enum Compiled<'a, T> {
 impl<T> Deref for Compiled<'_, T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
         match self {
             Compiled::Shared(compiled) => compiled,
@@ -183,6 +184,7 @@ impl<'a> Row<'a> {
         &self.call.clock.zone
     }
 
+    #[inline]
     pub fn is_null(self, position: usize) -> bool {
         self.args[position].is_null(self.row)
     }
@@ -191,18 +193,22 @@ impl<'a> Row<'a> {
         self.args[position].cell(self.row)
     }
 
+    #[inline]
     pub fn int(self, position: usize) -> i64 {
         self.args[position].int(self.row)
     }
 
+    #[inline]
     pub fn int_or(self, position: usize, default: i64) -> i64 {
         self.args.get(position).map_or(default, |arg| arg.int(self.row))
     }
 
+    #[inline]
     pub fn float(self, position: usize) -> f64 {
         self.args[position].float(self.row)
     }
 
+    #[inline]
     pub fn numeric(self, position: usize) -> Numeric {
         self.args[position].numeric(self.row)
     }
@@ -211,14 +217,17 @@ impl<'a> Row<'a> {
         self.args[position].interval(self.row)
     }
 
+    #[inline]
     pub fn text(self, position: usize) -> &'a str {
         self.args[position].text(self.row)
     }
 
+    #[inline]
     pub fn text_or(self, position: usize, default: &'a str) -> &'a str {
         self.args.get(position).map_or(default, |arg| arg.text(self.row))
     }
 
+    #[inline]
     pub fn bytes(self, position: usize) -> &'a [u8] {
         self.args[position].bytes(self.row)
     }

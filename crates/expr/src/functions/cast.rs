@@ -182,9 +182,12 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             let integers = View::new(arg.array(), from, false);
             build_text(args, |row, results| results.push_text(itoa::Buffer::new().format(integers.int(row))))
         }
-        (_, Type::Text | Type::Varchar(None)) if from == Type::Uuid || from != Type::Bool && from.layout().width().is_some() => {
+        (_, Type::Text | Type::Varchar(None))
+            if from == Type::Uuid || from != Type::Bool && from.layout().width().is_some() =>
+        {
             let values = View::new(arg.array(), from, false);
-            let write = |row, out: &mut Vec<u8>| text::append(&values.cell(row), from, &call.clock.zone, out).and(WRITTEN);
+            let write =
+                |row, out: &mut Vec<u8>| text::append(&values.cell(row), from, &call.clock.zone, out).and(WRITTEN);
             build_text(args, |row, results| results.write(|out| write(row, out)))
         }
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),

@@ -5,7 +5,7 @@ use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Tim
 
 use super::call::{Compiled, Row};
 use super::string::spelled;
-use super::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::numeric::{Rounding, divide_rounding, round};
 use crate::template::datetime::{Fields, Template};
 use crate::template::{number, read_datetime};
@@ -14,7 +14,7 @@ use crate::time::{self, checked_date};
 use crate::vector::cell::{Cell, Written, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
-    writer("to_char", &[Timestamp, Text], Text, |r, out| timestamp_to_char(r, None, out)),
+    writer("to_char", &[Timestamp, Text], Text, |r, out| timestamp_to_char(r, None, out)).means(Meaning::TimestampText),
     writer("to_char", &[TimestampTz, Text], Text, |r, out| timestamp_to_char(r, Some(r.zone()), out)),
     writer("to_char", &[Interval, Text], Text, |r, out| match r.text(1) {
         "" => Ok(Written::Null),

@@ -93,6 +93,8 @@ pub enum Meaning {
     PeriodStart,
     /// Takes a unit and a timestamp, and gives that field of the timestamp.
     CalendarField,
+    /// Takes a timestamp without a zone and a template, and spells the one by the other.
+    TimestampText,
     /// Takes a unit and an interval, or a timestamp with a zone of its own, and drops all smaller units.
     OtherTruncation,
     /// Takes a unit and a time of day or an interval, and gives that field of it.

@@ -2,6 +2,8 @@
 //!
 //! After `[a-z]*` or `.*` the positions that a pattern can have reached lie side by side, so a set is kept as a few runs.
 
+use std::ops::Range;
+
 use regex_syntax::hir::ClassUnicode;
 use tinyvec::TinyVec;
 
@@ -13,6 +15,7 @@ pub struct Run {
 }
 
 impl Run {
+    #[inline]
     pub fn positions(self, text: &str) -> impl DoubleEndedIterator<Item = usize> {
         (self.first..self.last + 1).filter(|&at| text.is_char_boundary(at))
     }
@@ -20,15 +23,25 @@ impl Run {
 
 /// Invariant: the runs ascend and do not overlap.
 #[derive(Clone, Default)]
-pub struct Positions(TinyVec<[Run; 3]>);
+pub struct Positions(TinyVec<[Run; 2]>);
 
 impl Positions {
+    #[inline]
     pub fn only(at: usize) -> Self {
-        let mut positions = Self::default();
-        positions.add(at, at);
-        positions
+        Self::between(at, at)
     }
 
+    #[inline]
+    pub fn between(first: usize, last: usize) -> Self {
+        Self(TinyVec::from_array_len([Run { first, last }; 2], 1))
+    }
+
+    #[inline]
+    pub fn as_one(&self) -> Option<usize> {
+        if let [Run { first, last }] = self.runs() { (first == last).then_some(*first) } else { None }
+    }
+
+    #[inline]
     pub fn runs(&self) -> &[Run] {
         &self.0
     }
@@ -37,10 +50,12 @@ impl Positions {
         self.0.iter().flat_map(|run| run.positions(text))
     }
 
+    #[inline]
     pub fn contains(&self, at: usize) -> bool {
         self.0.iter().any(|run| (run.first..=run.last).contains(&at))
     }
 
+    #[inline]
     pub fn last(&self) -> Option<usize> {
         self.0.last().map(|run| run.last)
     }
@@ -100,6 +115,12 @@ impl CharacterClass {
                 is_member.then_some(at + next.len_utf8())
             }
         }
+    }
+
+    /// The first member from an offset on, with those that follow it, up to `most` in all.
+    pub fn find(&self, text: &str, from: usize, most: u32) -> Option<Range<usize>> {
+        let start = (from..text.len()).find(|&at| text.is_char_boundary(at) && self.past_one(text, at).is_some())?;
+        Some(start..self.past_many(text, start, most))
     }
 
     /// The end of the members that start here, or of the first `most` of them.

@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use memory::CacheRoom;
 use model::Type::{Bool, Int4, Text};
-use model::{Result, Type};
+use model::{Result, Rule, Rules, Type};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
@@ -41,7 +41,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {
-        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "");
+        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", &r.call.clock.rules);
         ok(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?.extract(r.text(0))?)
     }),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
@@ -84,11 +84,13 @@ struct Pattern {
     /// `None` if the pattern prefers its shortest match, or if the first is sure to be the longest.
     longest: Option<Regex>,
     parts: Part,
+    /// Whether matches are found by testing each character, because they are runs of one class and so tend to be many and short.
+    scans_for_class: bool,
     is_global: bool,
 }
 
 impl Pattern {
-    fn new(source: &str, flags: &str) -> Result<Self> {
+    fn new(source: &str, flags: &str, rules: &Rules) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
         const MAX_AUTOMATON_BYTES: usize = 1 << 20;
         if source.len() > MAX_SOURCE_BYTES {
@@ -128,14 +130,20 @@ impl Pattern {
         let first = build(MatchKind::LeftmostFirst)?;
         let parts = Part::parse(&translated, &syntax);
         let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
-        let may_lengthen = !parts.prefers_shortest() && !parts.is_greedy_chain();
+        let may_lengthen =
+            !parts.prefers_shortest() && !(parts.is_greedy_chain() && rules.try_fire(Rule::RegexShortcuts));
         let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { first, longest, parts, is_global })
+        let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
+        Ok(Self { first, longest, parts, scans_for_class, is_global })
     }
 
     /// Successive matches from a byte offset. An empty match is allowed right after another match.
     fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
+        let class_run = self.parts.as_class_run().filter(|_| self.scans_for_class);
         std::iter::from_fn(move || {
+            if let Some((class, most)) = class_run {
+                return class.find(text, from, most).inspect(|found| from = found.end).map(Ok);
+            }
             let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
             let Range { start, end } = self.first.search(&input)?.range();
             let end = match &self.longest {
@@ -186,7 +194,7 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     }
     let views = call.views(args);
     let texts = args[0].array();
-    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags)).ok()?;
+    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags, &call.clock.rules)).ok()?;
     let mut scratch = pattern.first.create_cache();
     let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();
     let matches =
@@ -206,15 +214,16 @@ struct Known {
 fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
     const REMEMBERED: usize = 32;
     let source = r.text(1);
+    let rules = &r.call.clock.rules;
     if r.call.are_literals(positions) {
-        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags));
+        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags, rules));
     }
     let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<Known>::new())))?;
     if let Some(known) = known.lock().iter().find(|known| known.source == source && known.flags == flags) {
         return Ok(Compiled::Remembered(known.pattern.clone()));
     }
     r.call.clock.wanted.check()?;
-    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags));
+    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags, rules));
     let pattern = Arc::new(pattern?);
     if let Some(room) = memory::room_to_cache(bytes + SCRATCH_BYTES + source.len() + flags.len()) {
         let mut known = known.lock();

@@ -1,17 +1,19 @@
 //! Functions of text. Positions count characters from 1; case and order are those of the C collation.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use memchr::memmem::Finder;
+use memchr::memmem::{self, Finder};
 use model::Result;
 use model::Type::{Bool, Int4, Text};
 
 use super::call::{Call, Compiled, Row};
 use super::like::subject;
 use super::{ANY, Overload, WRITTEN, function, ok, writer};
+use crate::byte_search::find_byte;
 use crate::value_formats::text;
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, Written, append, check_size};
@@ -21,9 +23,14 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(concatenate_all)
         .infallible(),
     writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out)).variadic().sees_nulls().infallible(),
-    writer("concat_ws", &[Text, ANY], Text, |r, out| {
-        if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
-    })
+    writer(
+        "concat_ws",
+        &[Text, ANY],
+        Text,
+        |r, out| {
+            if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
+        },
+    )
     .variadic()
     .sees_nulls(),
     function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
@@ -63,7 +70,7 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .infallible(),
     function("position strpos", &[Text, Text], Int4, |r| {
-        ok(finder(r)?.find(r.bytes(0)).map_or(0, |start| r.text(0)[..start].chars().count() + 1))
+        ok(Needle::of(r)?.find(r.text(0)).map_or(0, |found| r.text(0)[..found.start].chars().count() + 1))
     })
     .infallible(),
     function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
@@ -132,20 +139,46 @@ fn map_bytes(texts: &Datum, change: fn(&[u8]) -> Vec<u8>) -> Option<ArrayRef> {
     Some(Arc::new(StringArray::new(offsets, change(bytes).into(), texts.nulls().cloned())))
 }
 
-/// Searches for the second argument. In UTF-8, what it finds starts and ends at the boundaries of characters.
-pub fn finder(r: Row<'_>) -> Result<Compiled<'_, Finder<'static>>> {
-    r.call.compiled(&[1], || Ok(Finder::new(r.bytes(1)).into_owned()))
+/// The second argument, made ready to be searched for. In UTF-8, a match starts and ends at the boundaries of characters.
+#[expect(clippy::large_enum_variant, reason = "it lives on the stack for one row")]
+pub enum Needle<'a> {
+    Byte(u8),
+    Constant(Compiled<'a, Finder<'static>>),
+    /// It changes from row to row, so preparing it would cost more than it saves.
+    Varying(&'a [u8]),
 }
 
-/// What lies between the occurrences of a delimiter that is not empty.
-pub fn fields<'a>(text: &'a str, delimiter: &Finder) -> impl Iterator<Item = &'a str> {
-    let mut rest = Some(text);
-    std::iter::from_fn(move || {
-        let text = rest?;
-        let end = delimiter.find(text.as_bytes());
-        rest = end.map(|end| &text[end + delimiter.needle().len()..]);
-        Some(&text[..end.unwrap_or(text.len())])
-    })
+impl<'a> Needle<'a> {
+    #[inline]
+    pub fn of(r: Row<'a>) -> Result<Self> {
+        match r.bytes(1) {
+            &[byte] => Ok(Self::Byte(byte)),
+            bytes if !r.call.are_literals(&[1]) => Ok(Self::Varying(bytes)),
+            bytes => r.call.compiled(&[1], || Ok(Finder::new(bytes).into_owned())).map(Self::Constant),
+        }
+    }
+
+    #[inline]
+    fn find(&self, text: &str) -> Option<Range<usize>> {
+        let text = text.as_bytes();
+        match self {
+            Self::Byte(byte) => find_byte(*byte, text).map(|start| start..start + 1),
+            Self::Constant(finder) => finder.find(text).map(|start| start..start + finder.needle().len()),
+            Self::Varying(bytes) => memmem::find(text, bytes).map(|start| start..start + bytes.len()),
+        }
+    }
+
+    /// What lies between its occurrences. It must not be empty.
+    #[inline]
+    pub fn split<'t>(&self, text: &'t str) -> impl Iterator<Item = &'t str> {
+        let mut rest = Some(text);
+        std::iter::from_fn(move || {
+            let text = rest.take()?;
+            let Some(found) = self.find(text) else { return Some(text) };
+            rest = Some(&text[found.end..]);
+            Some(&text[..found.start])
+        })
+    }
 }
 
 fn join(r: Row, first: usize, separator: &str, out: &mut Vec<u8>) -> Result<Written> {
@@ -261,7 +294,14 @@ fn replace(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     if r.text(1).is_empty() {
         return write_all([r.text(0)], out);
     }
-    write_all(itertools::intersperse(fields(r.text(0), &*finder(r)?), r.text(2)), out)
+    let replacement = r.text(2);
+    for (index, field) in Needle::of(r)?.split(r.text(0)).enumerate() {
+        if index > 0 {
+            append(out, replacement)?;
+        }
+        append(out, field)?;
+    }
+    WRITTEN
 }
 
 fn translate(r: Row) -> Result<Cell> {
@@ -278,12 +318,12 @@ fn split_part(r: Row) -> Result<Cell> {
     let text = r.text(0);
     let delimiter = r.text(1);
     let position = r.int(2);
-    let finder = finder(r)?;
+    let needle = Needle::of(r)?;
     let index = match position {
         0 => return fail!(INVALID_PARAMETER_VALUE, "field position must not be zero"),
         _ if delimiter.is_empty() => return ok(if position.abs() == 1 { text } else { "" }),
         1.. => Some(position as usize - 1),
-        _ => fields(text, &finder).count().checked_sub(-position as usize),
+        _ => needle.split(text).count().checked_sub(-position as usize),
     };
-    ok(index.and_then(|index| fields(text, &finder).nth(index)).unwrap_or(""))
+    ok(index.and_then(|index| needle.split(text).nth(index)).unwrap_or(""))
 }

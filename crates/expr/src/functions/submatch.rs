@@ -11,7 +11,7 @@ use std::ops::Range;
 use model::{Result, SqlError, SqlState};
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_automata::util::syntax;
-use regex_syntax::ast::{self, Ast, GroupKind, RepetitionKind, RepetitionRange};
+use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 use regex_syntax::hir::{Class, ClassUnicode, HirKind};
 use tinyvec::TinyVec;
 
@@ -101,10 +101,11 @@ impl Part {
         let kind = match ast {
             Ast::Concat(parts) => Kind::sequence(parts.asts.iter().map(part).collect::<Option<_>>()?),
             Ast::Alternation(parts) => Kind::Choice(parts.asts.iter().map(part).collect::<Option<_>>()?),
-            Ast::Group(group) => match &group.kind {
-                GroupKind::NonCapturing(_) => return part(&group.ast),
-                _ => Kind::Group(group.capture_index()? as usize, Box::new(part(&group.ast)?)),
-            },
+            Ast::Group(group) if let Some(number) = group.capture_index() => {
+                Kind::Group(number as usize, Box::new(part(&group.ast)?))
+            }
+            // One with flags is how an assertion was spelled.
+            Ast::Group(group) if group.flags().is_some_and(|flags| flags.items.is_empty()) => return part(&group.ast),
             Ast::Repetition(repeat) => {
                 let times = match repeat.op.kind {
                     RepetitionKind::ZeroOrOne => (0, 1),
@@ -118,7 +119,10 @@ impl Part {
                 let is_greedy = (!is_exact).then_some(repeat.greedy);
                 Kind::Repeat { part: Box::new(part(&repeat.ast)?.with_character_as_class()), times, is_greedy }
             }
-            _ => match syntax::parse_with(&source[ast.span().start.offset..ast.span().end.offset], config).ok()?.into_kind() {
+            _ => match syntax::parse_with(&source[ast.span().start.offset..ast.span().end.offset], config)
+                .ok()?
+                .into_kind()
+            {
                 HirKind::Literal(literal) => Kind::Literal(literal.0.into()),
                 HirKind::Class(Class::Unicode(members)) => Kind::Class(CharacterClass::new(members)),
                 HirKind::Class(Class::Bytes(_)) => Kind::Class(CharacterClass::new(ClassUnicode::empty())),
@@ -150,6 +154,17 @@ impl Part {
             Kind::Choice(_) => false,
             Kind::Repeat { part, is_greedy, .. } => *is_greedy != Some(false) && matches!(part.kind, Kind::Class(_)),
             kind => kind.children().iter().all(Part::is_greedy_chain),
+        }
+    }
+
+    /// If this is one member of a class, or as many as there are: the class, and the most.
+    pub fn as_class_run(&self) -> Option<(&CharacterClass, u32)> {
+        match &self.kind {
+            Kind::Class(class) => Some((class, 1)),
+            Kind::Repeat { part, times: (1, most), is_greedy: Some(true) } if let Kind::Class(class) = &part.kind => {
+                Some((class, *most))
+            }
+            _ => None,
         }
     }
 
@@ -247,7 +262,7 @@ impl<'t> Subject<'t> {
                     self.assign(round, last..end, groups)?;
                 }
             }
-            Kind::Repeat { .. } if start == end && part.kind.children()[0].prefers_shortest() => {}
+            Kind::Repeat { part: round, .. } if start == end && round.prefers_shortest() => {}
             Kind::Repeat { part: round, times: (_, most), .. } => {
                 for rounds in 1..=*most {
                     let candidates = self.ends(round, &Positions::only(start))?;
@@ -272,6 +287,9 @@ impl<'t> Subject<'t> {
         span: Range<usize>,
         rest: impl Fn(&Positions) -> Result<Positions>,
     ) -> Result<Option<usize>> {
+        if let Some(only) = candidates.as_one() {
+            return Ok(Some(only));
+        }
         let mut candidates = candidates.iter(self.text).filter(|at| (span.start..=span.end).contains(at));
         let mut preferred = || if shortest { candidates.next() } else { candidates.next_back() };
         let Some(mut at) = preferred() else { return Ok(None) };
@@ -287,6 +305,9 @@ impl<'t> Subject<'t> {
 
     fn ends_of_all(&self, parts: &[Part], starts: &Positions) -> Result<Positions> {
         let Some((first, rest)) = parts.split_first() else { return Ok(starts.clone()) };
+        if rest.is_empty() {
+            return self.ends(first, starts);
+        }
         let mut reached = self.ends(first, starts)?;
         for part in rest {
             if reached.runs().is_empty() {
@@ -312,8 +333,8 @@ impl<'t> Subject<'t> {
                 let matcher = LookMatcher::new();
                 starts.iter(text).filter(|&at| matcher.matches(*look, self.whole_text.as_bytes(), at)).collect()
             }
-            Kind::Group(_, part) => self.ends(part, starts)?,
-            Kind::Sequence(parts, _) => self.ends_of_all(parts, starts)?,
+            Kind::Group(_, part) => return self.ends(part, starts),
+            Kind::Sequence(parts, _) => return self.ends_of_all(parts, starts),
             Kind::Choice(branches) => {
                 let mut reached = Positions::default();
                 for branch in branches {
@@ -321,7 +342,7 @@ impl<'t> Subject<'t> {
                 }
                 reached
             }
-            Kind::Repeat { part, times, .. } => self.repeated_ends(part, *times, starts)?,
+            Kind::Repeat { part, times, .. } => return self.repeated_ends(part, *times, starts),
         })
     }
 
@@ -341,6 +362,12 @@ impl<'t> Subject<'t> {
     }
 
     fn repeated_ends(&self, part: &Part, (least, most): (u32, u32), starts: &Positions) -> Result<Positions> {
+        if let (Kind::Class(class), Some(start)) = (&part.kind, starts.as_one()) {
+            let first = (0..least).try_fold(start, |at, _| class.past_one(self.text, at));
+            let Some(first) = first else { return self.spend(least as usize).map(|()| Positions::default()) };
+            let last = class.past_many(self.text, first, most - least);
+            return self.spend(last - start).map(|()| Positions::between(first, last));
+        }
         let mut fresh = (0..least).try_fold(starts.clone(), |starts, _| self.ends(part, &starts))?;
         match (&part.kind, most - least) {
             (_, 0) => Ok(fresh),

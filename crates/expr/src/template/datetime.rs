@@ -229,6 +229,21 @@ impl Template {
         Ok(Self { items })
     }
 
+    /// Whether all the timestamps of a day are written alike.
+    pub fn ignores_the_time(&self) -> bool {
+        use Field::*;
+        self.items.iter().all(|item| match item {
+            Item::Literal(..) => true,
+            Item::Slot(slot) => match slot.field {
+                Year | YearWithComma | IsoYear | Century | Era | Quarter | Month | MonthName | RomanMonth => true,
+                Day | DayName | DayOfWeek | IsoDayOfWeek | DayOfYear | IsoDayOfYear | Julian => true,
+                WeekOfMonth | Week | IsoWeek | Exact => true,
+                Hour | Hour12 | Minute | Second | SecondOfDay | Millisecond | Fraction | Meridiem => false,
+                ZoneName | ZoneHour | ZoneMinute | Offset => false,
+            },
+        })
+    }
+
     pub fn write(&self, fields: &Fields, out: &mut Vec<u8>) -> Result<()> {
         for item in &self.items {
             let slot = match item {

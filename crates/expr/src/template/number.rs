@@ -44,6 +44,12 @@ pub struct Picture {
     whole_digits: usize,
     places: usize,
     shift: u32,
+    /// The marks that stand for digits.
+    slots: Vec<Mark>,
+    /// The [`Mark::bit`]s of its marks.
+    present: u32,
+    /// Whether `S` comes after the digits.
+    sign_trails: bool,
 }
 
 fn take_mark(rest: &mut &str) -> Option<Mark> {
@@ -63,6 +69,14 @@ fn take_mark(rest: &mut &str) -> Option<Mark> {
 impl Mark {
     fn is_digit(self) -> bool {
         matches!(self, Mark::Nine | Mark::Zero)
+    }
+
+    /// A bit of its own for each mark that a picture is asked about, and none for the others.
+    #[inline]
+    fn bit(self) -> u32 {
+        use Mark::*;
+        let asked = [Point, Sign, Minus, Plus, FixedSign, Brackets, FillMode, Exponent];
+        asked.iter().position(|&mark| mark == self).map_or(0, |position| 1 << position)
     }
 }
 
@@ -94,11 +108,19 @@ impl Picture {
         if shift >= MAX_DIGITS {
             return Err(numeric::overflow());
         }
-        Ok(Self { whole_digits: count(&[Mark::Nine, Mark::Zero]) - places, places, shift, marks })
+        let slots: Vec<Mark> = marks.iter().copied().filter(|mark| mark.is_digit()).collect();
+        let present = marks.iter().fold(0, |present, mark| present | mark.bit());
+        let from_sign = marks.iter().skip_while(|&&mark| mark != Mark::Sign);
+        let mut before_sign = marks.iter().take_while(|&&mark| mark != Mark::Sign);
+        let sign_trails = before_sign.any(|&mark| mark == Mark::Point)
+            || shift == 0 && !from_sign.take_while(|&&mark| mark != Mark::Point).any(|mark| mark.is_digit());
+        Ok(Self { whole_digits: slots.len() - places, places, shift, slots, present, sign_trails, marks })
     }
 
+    #[inline]
     fn has(&self, mark: Mark) -> bool {
-        self.marks.contains(&mark)
+        assert_ne!(mark.bit(), 0, "the mark has no bit");
+        self.present & mark.bit() != 0
     }
 
     fn has_fixed_sign(&self) -> bool {
@@ -196,12 +218,8 @@ impl Picture {
         let plus_or_minus = Some(if is_negative { '-' } else { '+' });
         let is_figure = |mark: &Mark| mark.is_digit() || *mark == Mark::Point;
         let last_figure = self.marks.iter().rposition(is_figure);
-        let from_sign = self.marks.iter().skip_while(|&&mark| mark != Mark::Sign);
-        let mut before_sign = self.marks.iter().take_while(|&&mark| mark != Mark::Sign);
-        let sign_trails = before_sign.any(|&mark| mark == Mark::Point)
-            || self.shift == 0 && !from_sign.take_while(|&&mark| mark != Mark::Point).any(|mark| mark.is_digit());
         let (mut opening, closing) = match is_negative {
-            _ if self.has(Mark::Sign) && sign_trails => (None, plus_or_minus),
+            _ if self.has(Mark::Sign) && self.sign_trails => (None, plus_or_minus),
             _ if self.has(Mark::Sign) => (plus_or_minus, None),
             _ if self.has(Mark::Minus) || self.has(Mark::FixedSign) => (None, None),
             true if self.has(Mark::Brackets) => (Some('<'), Some('>')),
@@ -209,14 +227,15 @@ impl Picture {
             false => (blank, blank.filter(|_| self.has(Mark::Brackets))),
         };
 
-        let mut out = String::new();
+        let mut out = String::with_capacity(self.marks.len() + 2);
         let mut has_begun = false;
         for (position, &mark) in self.marks.iter().enumerate() {
             match mark {
                 Mark::Nine | Mark::Zero | Mark::Point => match figures.next() {
-                    Some(' ') => out.extend(blank),
+                    Some(b' ') => out.extend(blank),
                     Some(figure) => {
-                        out.extend(opening.take().into_iter().chain([figure]));
+                        out.extend(opening.take());
+                        out.push(figure.into());
                         has_begun = true;
                     }
                     None => {}
@@ -238,30 +257,32 @@ impl Picture {
                 Mark::Literal(c) => out.push(c),
                 _ => {}
             }
-            out.extend(closing.filter(|_| Some(position) == last_figure));
+            if Some(position) == last_figure {
+                out.extend(closing);
+            }
         }
         out
     }
 
     /// A character for each digit and for the point, a blank for a leading zero, and none for a trailing one.
-    fn figures(&self, whole: &str, fraction: &str, places: usize) -> Vec<char> {
-        let slots: Vec<Mark> = self.marks.iter().copied().filter(|mark| mark.is_digit()).collect();
-        let (whole_slots, fraction_slots) = slots.split_at(self.whole_digits);
-        let mut fraction: Vec<char> = fraction.chars().chain(std::iter::repeat('0')).take(places).collect();
-        if self.has(Mark::FillMode) {
-            while fraction.last() == Some(&'0') && fraction_slots[fraction.len() - 1] == Mark::Nine {
-                fraction.pop();
-            }
-        }
-        let whole = if whole == "0" && !fraction.is_empty() && !whole_slots.is_empty() { "" } else { whole };
-        let point = self.has(Mark::Point).then_some('.');
+    fn figures(&self, whole: &str, fraction: &str, places: usize) -> Vec<u8> {
+        let (whole_slots, fraction_slots) = self.slots.split_at(self.whole_digits);
+        let digit_at = |place: usize| fraction.as_bytes().get(place).copied().unwrap_or(b'0');
+        let is_dropped =
+            |&place: &usize| self.has(Mark::FillMode) && digit_at(place) == b'0' && fraction_slots[place] == Mark::Nine;
+        let shown_places = places - (0..places).rev().take_while(is_dropped).count();
+        let whole = if whole == "0" && shown_places > 0 && !whole_slots.is_empty() { "" } else { whole };
+        let point = self.has(Mark::Point).then_some(b'.');
         let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
-            return whole_slots.iter().map(|_| '#').chain(point).chain(std::iter::repeat_n('#', places)).collect();
+            return whole_slots.iter().map(|_| b'#').chain(point).chain(std::iter::repeat_n(b'#', places)).collect();
         };
-        let point = point.filter(|_| places > 0);
         let first_zero = whole_slots.iter().position(|&slot| slot == Mark::Zero).unwrap_or(missing);
-        let padding = (0..missing).map(|position| if position < first_zero { ' ' } else { '0' });
-        padding.chain(whole.chars()).chain(point).chain(fraction).collect()
+        let mut figures = Vec::with_capacity(self.slots.len() + 1);
+        figures.extend((0..missing).map(|position| if position < first_zero { b' ' } else { b'0' }));
+        figures.extend_from_slice(whole.as_bytes());
+        figures.extend(point.filter(|_| places > 0));
+        figures.extend((0..shown_places).map(digit_at));
+        figures
     }
 
     /// Each mark takes at most one character, as in PostgreSQL, so a picture that is too short reads only a part.

@@ -23,12 +23,14 @@ pub const MAX_BATCH_BYTES: usize = 16 << 20;
 /// Call before making a value, or a batch of values, of this many bytes.
 #[inline]
 pub fn check_size(bytes: usize) -> Result<()> {
-    if bytes <= MAX_BATCH_BYTES {
-        return memory::make_room(bytes);
-    }
-    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+    if bytes <= MAX_BATCH_BYTES { memory::make_room(bytes) } else { Err(too_large(bytes)) }
+}
+
+#[cold]
+fn too_large(bytes: usize) -> SqlError {
+    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
         .detail(format!("An expression would produce {bytes} bytes at once; the limit is {MAX_BATCH_BYTES}."))
-        .hint("Build shorter strings, or spread the text over more rows."))
+        .hint("Build shorter strings, or spread the text over more rows.")
 }
 
 /// Appends to the bytes of a batch, if there is room.
@@ -198,6 +200,7 @@ impl View {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row & self.row_mask))
     }
 
+    #[inline]
     pub fn int(&self, row: usize) -> i64 {
         let row = row & self.row_mask;
         match &self.source {
@@ -209,6 +212,7 @@ impl View {
         }
     }
 
+    #[inline]
     pub fn float(&self, row: usize) -> f64 {
         match &self.source {
             CellValues::F32(values) => values[row & self.row_mask].into(),
@@ -229,6 +233,7 @@ impl View {
         }
     }
 
+    #[inline]
     pub fn interval(&self, row: usize) -> Interval {
         let CellValues::Interval(values) = &self.source else { self.mismatch() };
         Interval::unpack(values[row & self.row_mask])
@@ -341,6 +346,7 @@ impl Builder {
         Self { sink, nulls: NullBufferBuilder::new(rows), ty }
     }
 
+    #[inline]
     pub fn push(&mut self, cell: &Cell) -> Result<()> {
         match (&mut self.sink, cell, self.ty) {
             (_, Cell::Null, _) => return self.push_null(),

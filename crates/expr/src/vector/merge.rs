@@ -62,8 +62,9 @@ fn interleave(pieces: &[Piece], rows: usize, ty: Type) -> Result<ArrayRef> {
         taken.set_indices().for_each(|row| sources[row] = view);
     }
     let mut merged = Builder::new(ty, rows);
+    let layout = ty.layout();
     for (row, source) in sources.into_iter().enumerate() {
-        match ty.layout() {
+        match layout {
             Layout::Text if !source.is_null(row) => merged.push_text(source.text(row))?,
             _ => merged.push(&source.cell(row))?,
         }

@@ -11,6 +11,15 @@ SELECT w, p, regexp_replace(w, p, '<\&|\1|\2|\3>', 'g'), substring(w FROM p), re
 FROM word, pattern;
 SELECT w, substring(w FROM '%#"a+#"%' FOR '#'), substring(w FROM 'a*#"%#"b*' FOR '#'), substring(w FROM '_#"%' FOR '#') FROM word;
 
+-- Patterns that are drawn from pieces, since sets of positions are kept as runs and a class is passed in one step.
+CREATE TABLE piece (pieces text[]) DISTRIBUTED REPLICATED;
+INSERT INTO piece VALUES (string_to_array('a b é ab . a* b+ é* .* .+ [ab]* [^a]+ [aé]? .{1,2} [^b]{2,} a*? .*? .+? [^é]{0,2}? (?:ab)? (?:ab|a) (?:a|é)* $ \y', ' '));
+CREATE TABLE drawn AS
+SELECT format((ARRAY['%s(%s)%s(%s)', '(%s)(%s%s)%s', '(%s%s)(%s)(%s)', '%s(%s|%s)(%s)', '%s((%s)%s)%s', '(%s%s)?%s(%s)'])[1 + n % 6],
+    pieces[1 + get_byte(dice, 0) % 24], pieces[1 + get_byte(dice, 1) % 24], pieces[1 + get_byte(dice, 2) % 24], pieces[1 + get_byte(dice, 3) % 24]) AS p
+FROM piece, (SELECT n, decode(md5(n::text), 'hex') AS dice FROM generate_series(1, 150) n) throws;
+SELECT p, regexp_replace('abéab aab', p, '<\&|\1|\2|\3>', 'g'), regexp_match('ébbaéé𝄞ab', p), substring('' FROM p) FROM drawn;
+
 -- Only ASCII letters have a case: not the Kelvin sign, the long s or an accented letter.
 CREATE TABLE letters (c text) DISTRIBUTED RANDOMLY;
 INSERT INTO letters VALUES ('k'), ('K'), (chr(8490)), ('s'), ('S'), (chr(383)), ('é'), ('É'), ('-'), (']'), ('_'), ('A'), ('Ab'), (chr(1051)), ('7');
