@@ -8,12 +8,12 @@
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
 //! a complete join by itself, whatever its kind.
 
+mod agreement;
 mod band;
 mod barrier;
 mod build;
 mod columns;
 mod disjunction;
-mod emptiness;
 mod filters;
 mod gatherer;
 mod index;
@@ -36,9 +36,9 @@ use futures::TryStreamExt;
 use memory::Account;
 use model::{Batch, Result};
 
+pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
 pub use self::build::Builder;
-pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::{FilterCollector, ReadyFilter};
 use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
