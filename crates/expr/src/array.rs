@@ -57,10 +57,10 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
     } else {
         cell
     };
-    if let Cell::Text(text) = &cell {
-        return push_text(text, array);
+    match cell {
+        Cell::Text(text) => return push_text(&text, array),
+        cell => push_value(&cell.into_value(element)?, element.layout(), array),
     }
-    push_value(&cell.into_value(element)?, element.layout(), array);
     check_size(array.len())
 }
 
@@ -116,7 +116,9 @@ fn integer_width(layout: Layout) -> usize {
 
 /// Big-endian, with the sign turned over.
 fn push_integer(value: i128, width: usize, out: &mut Vec<u8>) {
-    out.extend_from_slice(&(value ^ 1 << (8 * width - 1)).to_be_bytes()[16 - width..]);
+    // Writing all 16 bytes and dropping some is quicker than a copy of varying length.
+    out.extend_from_slice(&(value << (128 - 8 * width) ^ i128::MIN).to_be_bytes());
+    out.truncate(out.len() - (16 - width));
 }
 
 /// Turns a float's bits into an integer of the same order, and back.

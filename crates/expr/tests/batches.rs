@@ -64,8 +64,8 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
         use CompareOp::*;
         [Eq, NotEq, Lt, LtEq, Gt, GtEq, NotDistinct]
     };
-    const NAMES: &str = "+ - * / % + - * || ~~ !~~* ~ extract date_part date_trunc round trunc substr greatest least nullif strpos to_char concat";
-    const UNARY_NAMES: &str = "- abs floor ceil round sqrt ln lower upper";
+    const NAMES: &str = "+ - * / % + - * || ~~ !~~* ~ extract date_part date_trunc round trunc substr greatest least nullif strpos to_char concat & # >> << power";
+    const UNARY_NAMES: &str = "- abs floor ceil round sqrt ln lower upper trunc sign sin acos log radians";
     if depth == 0 {
         let position = random.random_range(0..TYPES.len());
         return match random.random_range(0..20) {

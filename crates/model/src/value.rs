@@ -96,6 +96,7 @@ impl Interval {
     }
 
     /// The length by which PostgreSQL orders and equates intervals: months of 30 days, days of 24 hours.
+    #[inline]
     pub fn comparable(self) -> i128 {
         (i128::from(self.months) * 30 + i128::from(self.days)) * i128::from(Self::MICROS_PER_DAY)
             + i128::from(self.micros)

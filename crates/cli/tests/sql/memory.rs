@@ -52,7 +52,7 @@ async fn patterns_that_cannot_all_be_kept_are_answered() {
 
 #[tokio::test]
 async fn memory_that_nobody_reserves_fails_only_its_own_queries() {
-    set_hogs_on_a_cluster("--rows 200000 --clients 1,4 submatches").await;
+    set_hogs_on_a_cluster("--rows 200000 --clients 1,4 submatches repeated_choice").await;
 }
 
 #[tokio::test]

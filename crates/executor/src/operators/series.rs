@@ -127,13 +127,13 @@ impl Generator {
         let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
         let mut pending = Pending::default();
         // These are the bounds of `unnest`, whose series are many and short.
-        let integers = bounds.each_ref().map(|bound| bound.as_any().downcast_ref::<Int32Array>());
+        let integers = bounds.each_ref().map(|bound| bound.as_any().downcast_ref::<Int64Array>());
         for row in 0..batch.rows() {
             let walk = match integers {
                 [Some(start), Some(stop), Some(step)]
                     if [start, stop, step].iter().all(|bound| bound.is_valid(row)) =>
                 {
-                    let value = |bound: &Int32Array| Value::Int(bound.value(row).into());
+                    let value = |bound: &Int64Array| Value::Int(bound.value(row).into());
                     self.walk(value(start), value(stop), value(step))?
                 }
                 _ => {

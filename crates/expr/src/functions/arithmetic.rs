@@ -25,9 +25,9 @@ macro_rules! with_integer_operators {
             function("+", &[$ty], $ty, |r| ok(r.int(0))).infallible(),
             function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())).kernel(|_, args| signed(args, false)),
             function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())).kernel(|_, args| signed(args, true)),
-            function("&", &[$ty, $ty], $ty, |r| ok(r.int(0) & r.int(1))).infallible(),
-            function("|", &[$ty, $ty], $ty, |r| ok(r.int(0) | r.int(1))).infallible(),
-            function("#", &[$ty, $ty], $ty, |r| ok(r.int(0) ^ r.int(1))).infallible(),
+            function("&", &[$ty, $ty], $ty, |r| ok(r.int(0) & r.int(1))).kernel(bitwise_and).infallible(),
+            function("|", &[$ty, $ty], $ty, |r| ok(r.int(0) | r.int(1))).kernel(bitwise_or).infallible(),
+            function("#", &[$ty, $ty], $ty, |r| ok(r.int(0) ^ r.int(1))).kernel(bitwise_xor).infallible(),
             function("~", &[$ty], $ty, |r| ok(!r.int(0))).infallible(),
         )*
         $($others,)*
@@ -38,10 +38,10 @@ pub const FUNCTIONS: &[Overload] = with_integer_operators![
     Int2, Int4, Int8;
     function("<<", &[Int2, Int4], Int2, |r| ok(i32::from((r.int(0) << (r.int(1) & 31)) as i16))),
     function("<<", &[Int4, Int4], Int4, |r| ok((r.int(0) << (r.int(1) & 31)) as i32)),
-    function("<<", &[Int8, Int4], Int8, |r| ok(r.int(0) << (r.int(1) & 63))),
+    function("<<", &[Int8, Int4], Int8, |r| ok(r.int(0) << (r.int(1) & 63))).kernel(|_, args| zip(&args[0], &args[1], |a: i64, b: i32| (a << (b & 63), false))),
     function(">>", &[Int2, Int4], Int2, |r| ok(r.int(0) >> (r.int(1) & 31))),
-    function(">>", &[Int4, Int4], Int4, |r| ok(r.int(0) >> (r.int(1) & 31))),
-    function(">>", &[Int8, Int4], Int8, |r| ok(r.int(0) >> (r.int(1) & 63))),
+    function(">>", &[Int4, Int4], Int4, |r| ok(r.int(0) >> (r.int(1) & 31))).kernel(|_, args| zip(&args[0], &args[1], |a: i32, b: i32| (a >> (b & 31), false))),
+    function(">>", &[Int8, Int4], Int8, |r| ok(r.int(0) >> (r.int(1) & 63))).kernel(|_, args| zip(&args[0], &args[1], |a: i64, b: i32| (a >> (b & 63), false))),
 
     function("+", &[Float8, Float8], Float8, float_sum).kernel(|_, args| floats(args, |a, b| (a + b, false))),
     function("-", &[Float8, Float8], Float8, float_difference).kernel(|_, args| floats(args, |a, b| (a - b, false))),
@@ -171,6 +171,18 @@ macro_rules! by_width {
 }
 
 // Overflow is read from the signs, since `overflowing_add` does not vectorise.
+fn bitwise_and(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    by_width!(call, T => zip(&args[0], &args[1], |a: T, b: T| (a & b, false)))
+}
+
+fn bitwise_or(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    by_width!(call, T => zip(&args[0], &args[1], |a: T, b: T| (a | b, false)))
+}
+
+fn bitwise_xor(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    by_width!(call, T => zip(&args[0], &args[1], |a: T, b: T| (a ^ b, false)))
+}
+
 fn add(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => zip(&args[0], &args[1], |a: T, b: T| {
         let sum = a.wrapping_add(b);

@@ -16,10 +16,12 @@ use crate::vector::cell::{Cell, Written, append, check_size};
 use crate::{CompareOp, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[
-    making(function("array", &[ANY], ANY, |r| array::collect((0..r.count()).map(|at| Ok(r.cell(at))), r.ty(0))))
-        .means(Meaning::ArrayOfArguments)
-        .variadic()
-        .sees_nulls(),
+    making(writer("array", &[ANY], ANY, |r, out| {
+        (0..r.count()).try_for_each(|at| array::push(r.cell(at), r.ty(0), out)).and(WRITTEN)
+    }))
+    .means(Meaning::ArrayOfArguments)
+    .variadic()
+    .sees_nulls(),
     function("subscript", &[ANY_ARRAY, Int4], ANY, subscript)
         .refined(|args| args[0].ty().element())
         .infallible()

@@ -173,6 +173,10 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             let whole = value.round_ties_even();
             (whole as i64, !(i64::MIN as f64..i64::MAX as f64).contains(&whole))
         }),
+        (Type::Bool, Type::Text) => {
+            let truths = arg.array().as_boolean();
+            build_text(args, |row, results| results.push_text(if truths.value(row) { "true" } else { "false" }))
+        }
         (Type::Bool, Type::Int4) => {
             let truths = arg.array().as_boolean();
             Some(array_of(truths.values().iter().map(i32::from).collect(), truths.nulls().cloned()))
@@ -201,6 +205,9 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::Date, Type::Timestamp | Type::TimestampTz) => midnights(arg),
         (Type::Timestamp | Type::TimestampTz, Type::Date) => {
             map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false))
+        }
+        (Type::Timestamp | Type::TimestampTz, Type::Time) => {
+            map(arg, |micros: i64| (micros.rem_euclid(DAY), !time::is_finite(micros)))
         }
         (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => Some(arg.array().clone()),
         _ => None,

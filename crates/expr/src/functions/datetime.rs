@@ -241,7 +241,7 @@ fn date_bin(r: Row) -> Result<Cell> {
     if i64::try_from(stride.comparable()).is_err() || at.checked_sub(origin).is_none() {
         return Err(out_of_range("interval"));
     }
-    let start = i128::from(at) - (i128::from(at) - i128::from(origin)).rem_euclid(stride.comparable());
+    let start = i128::from(at) - i128::from((at - origin).rem_euclid(stride.comparable() as i64));
     ok(timestamp_at(0, start.try_into().unwrap_or(i64::MIN))?)
 }
 

@@ -156,6 +156,20 @@ fn round_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 }
 
 fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRef> {
+    if let ([arg], Decimal { scale: scale @ ..=18, .. }, Layout::I64) =
+        (args, call.argument_types[0], call.argument_types[0].layout())
+    {
+        let unit = pow10(scale) as i64;
+        let wholes = match rounding {
+            Rounding::Down => map(arg, |units: i64| (units.div_euclid(unit), false)),
+            Rounding::Up => map(arg, |units: i64| (units.wrapping_add(unit - 1).div_euclid(unit), false)),
+            Rounding::TowardsZero => map(arg, |units: i64| (units / unit, false)),
+            Rounding::Nearest => {
+                map(arg, |units: i64| (numeric::divide_rounding(units.into(), unit.into()) as i64, false))
+            }
+        };
+        return cast::resize(&Datum::rows(wholes?), call.ty.layout());
+    }
     by_numerics(call, args, |args, row| {
         round(args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
     })

@@ -7,27 +7,31 @@ use model::Result;
 use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 
 use super::arithmetic::{checked, checked_float};
-use super::call::Row;
+use super::call::{Call, Row};
 use super::{Overload, function, ok};
 use crate::numeric::{self, from_int, transcendental};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
-use crate::vector::loops::map;
+use crate::vector::loops::{map, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even()))
         .kernel(|_, args| finite(args, f64::round_ties_even))
         .infallible(),
     function("(zero_if_tiny)", &[Float4], Float4, zero_if_tiny).infallible(),
-    function("(zero_if_tiny)", &[Float8], Float8, zero_if_tiny).infallible(),
-    function("trunc", &[Float8], Float8, |r| ok(r.float(0).trunc())).infallible(),
+    function("(zero_if_tiny)", &[Float8], Float8, zero_if_tiny)
+        .kernel(|_, args| finite(args, zeroed_if_tiny))
+        .infallible(),
+    function("trunc", &[Float8], Float8, |r| ok(r.float(0).trunc()))
+        .kernel(|_, args| finite(args, f64::trunc))
+        .infallible(),
     function("floor", &[Float8], Float8, |r| ok(r.float(0).floor()))
         .kernel(|_, args| finite(args, f64::floor))
         .infallible(),
     function("ceil ceiling", &[Float8], Float8, |r| ok(r.float(0).ceil()))
         .kernel(|_, args| finite(args, f64::ceil))
         .infallible(),
-    function("sign", &[Float8], Float8, |r| ok(f64::from(r.float(0) > 0.0) - f64::from(r.float(0) < 0.0))).infallible(),
+    function("sign", &[Float8], Float8, |r| ok(sign(r.float(0)))).kernel(|_, args| finite(args, sign)).infallible(),
     function("sqrt |/", &[Float8], Float8, |r| match r.float(0) {
         x if x < 0.0 => fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number"),
         x => ok(x.sqrt()),
@@ -38,8 +42,8 @@ pub const FUNCTIONS: &[Overload] = &[
         checked_float(r.float(0).exp(), r.float(0).is_infinite(), r.float(0).is_infinite())
     }),
     function("ln", &[Float8], Float8, |r| ok(positive(r)?.ln())).kernel(|_, args| finite(args, f64::ln)),
-    function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())),
-    function("^ power pow", &[Float8, Float8], Float8, power),
+    function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())).kernel(|_, args| finite(args, f64::log10)),
+    function("^ power pow", &[Float8, Float8], Float8, power).kernel(powers),
     function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
     function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(r.numeric(0))?)),
     function("exp", &[Numeric], Numeric, |r| ok(transcendental::exp(r.numeric(0))?)),
@@ -64,13 +68,14 @@ pub const FUNCTIONS: &[Overload] = &[
     function("degrees", &[Float8], Float8, |r| {
         checked_float(r.float(0) / (PI / 180.0), r.float(0).is_infinite(), true)
     }),
-    function("radians", &[Float8], Float8, |r| ok(r.float(0) * (PI / 180.0))),
-    function("sin", &[Float8], Float8, |r| within_domain(r, f64::sin)),
-    function("cos", &[Float8], Float8, |r| within_domain(r, f64::cos)),
-    function("tan", &[Float8], Float8, |r| within_domain(r, f64::tan)),
+    function("radians", &[Float8], Float8, |r| ok(r.float(0) * (PI / 180.0)))
+        .kernel(|_, args| finite(args, |x| x * (PI / 180.0))),
+    function("sin", &[Float8], Float8, |r| within_domain(r, f64::sin)).kernel(|_, args| finite(args, f64::sin)),
+    function("cos", &[Float8], Float8, |r| within_domain(r, f64::cos)).kernel(|_, args| finite(args, f64::cos)),
+    function("tan", &[Float8], Float8, |r| within_domain(r, f64::tan)).kernel(|_, args| finite(args, f64::tan)),
     function("cot", &[Float8], Float8, |r| within_domain(r, |x| 1.0 / x.tan())),
-    function("asin", &[Float8], Float8, |r| within_domain(r, f64::asin)),
-    function("acos", &[Float8], Float8, |r| within_domain(r, f64::acos)),
+    function("asin", &[Float8], Float8, |r| within_domain(r, f64::asin)).kernel(|_, args| finite(args, f64::asin)),
+    function("acos", &[Float8], Float8, |r| within_domain(r, f64::acos)).kernel(|_, args| finite(args, f64::acos)),
     function("atan", &[Float8], Float8, |r| ok(r.float(0).atan())),
     function("atan2", &[Float8, Float8], Float8, |r| ok(r.float(0).atan2(r.float(1)))),
     function("sinh", &[Float8], Float8, |r| ok(r.float(0).sinh())),
@@ -94,9 +99,17 @@ mod c_library {
     }
 }
 
+fn sign(value: f64) -> f64 {
+    f64::from(value > 0.0) - f64::from(value < 0.0)
+}
+
 /// The 15 digits of any other float fit in a numeric's 38 places.
 fn zero_if_tiny(r: Row) -> Result<Cell> {
-    ok(if r.float(0).abs() < 1e-23 { 0.0 } else { r.float(0) })
+    ok(zeroed_if_tiny(r.float(0)))
+}
+
+fn zeroed_if_tiny(value: f64) -> f64 {
+    if value.abs() < 1e-23 { 0.0 } else { value }
 }
 
 /// Leaves any result that is not finite to the definition, which knows whether that is an error.
@@ -136,6 +149,14 @@ fn power(r: Row) -> Result<Cell> {
     }
     let has_infinity = base.is_infinite() || exponent.is_infinite();
     checked_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)
+}
+
+/// Every power that is an error is infinite, NaN, or zero from a base that is not.
+fn powers(_: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    zip(&args[0], &args[1], |base: f64, exponent: f64| {
+        let power = base.powf(exponent);
+        (power, !power.is_finite() || power == 0.0 && base != 0.0)
+    })
 }
 
 fn gcd(r: Row) -> u64 {

@@ -1,7 +1,7 @@
-//! Roots, whole powers and logarithms of everyday numerics, without big integers.
+//! Roots, powers and logarithms of everyday numerics, without big integers.
 //!
-//! Invariant: each gives exactly what [the long way](super::transcendental) would, or declines. Roots and powers are
-//! exact. A logarithm has a known error, and declines if that could change how it rounds.
+//! Invariant: each gives exactly what [the long way](super::transcendental) would, or declines. Roots and small whole
+//! powers are exact. A logarithm or another power has a known error, and declines if that could change how it rounds.
 
 use arrow::datatypes::i256;
 use memory::Global;
@@ -10,12 +10,16 @@ use model::Numeric;
 use super::transcendental::binary_ln;
 use super::{MAX_DIGITS, POWERS_OF_TEN, fits, from_int, wide_divide_rounding, wide_pow10};
 
-/// Logarithms are worked out in units of `2^-BITS`.
+/// Logarithms and powers are worked out in units of `2^-BITS`.
 const BITS: u8 = 110;
 /// In those units. A few hundred roundings go into a logarithm, and a quotient of two has at most 400 times their error.
 const MOST_ERROR: i128 = 1 << 20;
 /// The logarithm of a number's first so many bits is looked up, which leaves a short series.
 const LOOKED_UP_BITS: u8 = 7;
+
+static LN_OF_INTEGERS: Global<Vec<i128>> = Global::new(|| {
+    (0..1 << LOOKED_UP_BITS).map(|integer| binary_ln(from_int(integer), BITS.into()).unwrap_or(0)).collect()
+});
 
 fn result(mantissa: i256, scale: i32) -> Option<Numeric> {
     let mantissa = mantissa.to_i128().filter(|&mantissa| fits(mantissa) && (0..=MAX_DIGITS as i32).contains(&scale))?;
@@ -47,6 +51,48 @@ pub fn log(base: Numeric, value: Numeric, scale: i32) -> Option<Numeric> {
     rounded(divide(approximate_ln(value)?, divisor), scale)
 }
 
+pub fn exp(value: Numeric, scale: i32) -> Option<Numeric> {
+    rounded_exp(times(1 << BITS, value)?, MOST_ERROR, scale)
+}
+
+/// For a base that is positive. The exponent multiplies the error of its logarithm too.
+pub fn any_power(base: Numeric, exponent: Numeric, scale: i32) -> Option<Numeric> {
+    let error = times(MOST_ERROR, exponent)?.checked_abs()?.checked_add(MOST_ERROR).filter(|&error| error < 1 << 50)?;
+    rounded_exp(times(approximate_ln(base)?, exponent)?, error, scale)
+}
+
+fn times(fixed: i128, factor: Numeric) -> Option<i128> {
+    let product = i256::from_i128(fixed).wrapping_mul(i256::from_i128(factor.mantissa));
+    (product / wide_pow10(factor.scale.into())?).to_i128()
+}
+
+/// With `x = k ln 2 + c + r`, where `c` has only a few bits, `exp x = 2^k exp c exp r`.
+fn rounded_exp(x: i128, error: i128, scale: i32) -> Option<Numeric> {
+    const DROPPED_BITS: u8 = BITS - LOOKED_UP_BITS;
+    static OF_FIRST_BITS: Global<Vec<i128>> =
+        Global::new(|| (0..1 << LOOKED_UP_BITS).map(|bits| exp_series(bits << DROPPED_BITS, 31)).collect());
+    let ln_2 = LN_OF_INTEGERS[2];
+    let doublings = Some(x.div_euclid(ln_2)).filter(|doublings| doublings.abs() < 100)?;
+    let reduced = x - doublings * ln_2;
+    let rest = exp_series(reduced & ((1 << DROPPED_BITS) - 1), 13);
+    let approximate = multiply(OF_FIRST_BITS[(reduced >> DROPPED_BITS) as usize], rest);
+    rounded_within(approximate, error, (i128::from(BITS) - doublings) as u8, scale)
+}
+
+/// The first terms of Taylor's series, for `x` between 0 and 1.
+fn exp_series(x: i128, terms: usize) -> i128 {
+    const INVERSE_FACTORIALS: [i128; 31] = {
+        let mut inverses = [1 << BITS; 31];
+        let mut n = 1;
+        while n < inverses.len() {
+            inverses[n] = inverses[n - 1] / n as i128;
+            n += 1;
+        }
+        inverses
+    };
+    INVERSE_FACTORIALS[..terms].iter().rfold(0, |sum, coefficient| coefficient + multiply(sum, x))
+}
+
 fn multiply(a: i128, b: i128) -> i128 {
     (i256::from_i128(a).wrapping_mul(i256::from_i128(b)) >> BITS).as_i128()
 }
@@ -57,9 +103,6 @@ fn divide(a: i128, b: i128) -> i128 {
 
 /// With `x` the mantissa and `c` its first bits, `ln x = ln c + 2 atanh((x - c) / (x + c))`.
 fn approximate_ln(value: Numeric) -> Option<i128> {
-    static OF_INTEGERS: Global<Vec<i128>> = Global::new(|| {
-        (0..1 << LOOKED_UP_BITS).map(|integer| binary_ln(from_int(integer), BITS.into()).unwrap_or(0)).collect()
-    });
     let dropped_bits = (value.mantissa.checked_ilog2()? + 1).saturating_sub(LOOKED_UP_BITS.into());
     let first_bits = value.mantissa >> dropped_bits;
     let near = first_bits << dropped_bits;
@@ -71,15 +114,19 @@ fn approximate_ln(value: Numeric) -> Option<i128> {
         series += power / divisor;
         (power, divisor) = (multiply(power, square), divisor + 2);
     }
-    let shifts = i128::from(dropped_bits) * OF_INTEGERS[2] - i128::from(value.scale) * OF_INTEGERS[10];
-    Some(OF_INTEGERS[first_bits as usize] + shifts + 2 * series)
+    let shifts = i128::from(dropped_bits) * LN_OF_INTEGERS[2] - i128::from(value.scale) * LN_OF_INTEGERS[10];
+    Some(LN_OF_INTEGERS[first_bits as usize] + shifts + 2 * series)
 }
 
-/// Nothing unless the least and the greatest that the true value could be round alike.
 fn rounded(approximate: i128, scale: i32) -> Option<Numeric> {
+    rounded_within(approximate, MOST_ERROR, BITS, scale)
+}
+
+/// Nothing unless the least and the greatest that the true value could be round alike. Both are in units of `2^-bits`.
+fn rounded_within(approximate: i128, error: i128, bits: u8, scale: i32) -> Option<Numeric> {
     let unit = i256::from_i128(*POWERS_OF_TEN.get(usize::try_from(scale).ok()?)?);
-    let half = i256::ONE << (BITS - 1);
+    let half = i256::ONE << (bits - 1);
     let [least, greatest] =
-        [-MOST_ERROR, MOST_ERROR].map(|error| (i256::from_i128(approximate + error).wrapping_mul(unit) + half) >> BITS);
+        [-error, error].map(|error| (i256::from_i128(approximate + error).wrapping_mul(unit) + half) >> bits);
     result(least, scale).filter(|_| least == greatest)
 }

@@ -140,7 +140,8 @@ pub fn log(base: Numeric, value: Numeric) -> Result<Numeric> {
 
 pub fn exp(value: Numeric) -> Result<Numeric> {
     let weight = (to_float(value) * std::f64::consts::LOG10_E).clamp(-1000.0, 1000.0) as i32;
-    rounded(&fixed_exp(&fixed(value))?, PLACES, scale_for(weight, &[value]))
+    let scale = scale_for(weight, &[value]);
+    shortcuts::exp(value, scale).map_or_else(|| rounded(&fixed_exp(&fixed(value))?, PLACES, scale), Ok)
 }
 
 pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
@@ -160,11 +161,15 @@ pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
     } else {
         scale_for((to_float(exponent) * to_float(magnitude).log10()).clamp(-1000.0, 1000.0) as i32, &[base, exponent])
     };
+    let times = whole.filter(|times| (0..=64).contains(times));
+    let shortcut = times.and_then(|times| shortcuts::power(base, times as u32, scale));
+    if let Some(power) =
+        shortcut.or_else(|| (base.mantissa > 0).then(|| shortcuts::any_power(base, exponent, scale))?)
+    {
+        return Ok(power);
+    }
     // Small whole powers are multiplied out, so that a result that lies on a half is rounded as one.
-    if let Some(times @ 0..=64) = whole {
-        if let Some(power) = shortcuts::power(base, times as u32, scale) {
-            return Ok(power);
-        }
+    if let Some(times) = times {
         let exact = BigInt::from(base.mantissa).pow(times as u32) * ten_to(MAX_DIGITS);
         return rounded(&exact, u32::from(base.scale) * times as u32 + MAX_DIGITS, scale);
     }
@@ -194,7 +199,17 @@ mod tests {
             let ln = fixed_ln(value).unwrap();
             let cube = BigInt::from(value.mantissa).pow(3) * ten_to(PLACES);
             let log = (&ln * &*ONE).checked_div(&fixed_ln(base).unwrap()).unwrap_or_default();
+            // Of any size whose power can be held, and with up to 30 digits.
+            let places = random.random_range(0..=28_u8);
+            let exponent = Numeric::new(random.random_range(-70 * pow10(places)..70 * pow10(places)), places);
+            let rate = Numeric::new(random.random_range(999_000..1_001_000), 6);
+            let periods = Numeric::new(random.random_range(-99_999..99_999), 0);
+            let power =
+                |base, exponent| fixed_exp(&(fixed_ln(base).unwrap() * fixed(exponent) / &*ONE)).unwrap_or_default();
             for (short, long, places) in [
+                (shortcuts::exp(exponent, scale), fixed_exp(&fixed(exponent)).unwrap(), PLACES),
+                (shortcuts::any_power(base, exponent, scale), power(base, exponent), PLACES),
+                (shortcuts::any_power(rate, periods, scale), power(rate, periods), PLACES),
                 (shortcuts::ln(value, scale), ln, PLACES),
                 (shortcuts::log(base, value, scale), log, PLACES),
                 (shortcuts::root(value, scale), (fixed(value) * &*ONE).sqrt(), PLACES),
@@ -206,6 +221,6 @@ mod tests {
                 taken += 1;
             }
         }
-        assert!(taken > 6000, "{taken}");
+        assert!(taken > 11_000, "{taken}");
     }
 }

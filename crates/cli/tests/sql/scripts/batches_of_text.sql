@@ -26,6 +26,8 @@ CREATE TABLE reading (id int, x float8, at timestamp, u uuid) DISTRIBUTED BY (id
 INSERT INTO reading SELECT n, CASE WHEN n % 13 > 0 THEN ((n * 7919 % 2001 - 1000) || 'e' || (n % 24 - 12))::float8 / (1 + n % 4) END,
     timestamp '0001-01-01' + (n - 9) * interval '2711 days 01:07:03.0012', md5(n::text)::uuid FROM generate_series(1, 400) n;
 SELECT id, x::numeric, x::real::numeric, x::numeric(20,3), x::text, x::real::varchar, x::bigint, (x > 0)::int, x::numeric(20,3)::text FROM reading;
+SELECT id, round(x::numeric, 2), floor(x::numeric(18,3)), ceil(x::numeric(18,3)), trunc(x::numeric(18,3)), (x > 0)::text FROM reading;
+SELECT id, exp((id - 200) / 13.0::numeric(3,1))::numeric(30,9), power(1.05, id * 0.37), power(1.0025, id), power(id * 0.25, -1.5) FROM reading;
 SELECT id, x::int FROM reading WHERE abs(x) < 2e9;
 SELECT x::int FROM reading;
 SELECT x::numeric(9,2) FROM reading;
