@@ -108,7 +108,7 @@ The engine picks among possible matches as Perl does, and PostgreSQL by the leng
 as a known difference, and taken for rare. On 6,000 random small patterns with groups, alternatives and mixed quantifiers,
 **965** gave another answer than PostgreSQL's. Refusing such patterns would have refused `(.*?)-(\d+)`. So the engine now only
 finds where a match starts, and `expr/src/functions/submatch.rs` takes it apart by PostgreSQL's documented rules. The same 6,000
-now all agree. The cost is that groups are slower, which was not measured, and quadratic at worst, which is limited by a count of steps.
+now all agree. The cost is that groups are slower, as was [measured and cured later](scalar-expressions.md), and quadratic at worst, which is limited by a count of steps.
 
 ## Repeated on `84e97bf`
 
