@@ -130,8 +130,8 @@ impl Pattern {
         let first = build(MatchKind::LeftmostFirst)?;
         let parts = Part::parse(&translated, &syntax);
         let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
-        let may_lengthen =
-            !parts.prefers_shortest() && !(parts.is_greedy_chain() && rules.try_fire(Rule::RegexShortcuts));
+        let first_is_longest = parts.is_greedy_chain() && rules.try_fire(Rule::RegexShortcuts);
+        let may_lengthen = !parts.prefers_shortest() && !first_is_longest;
         let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
         let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
         Ok(Self { first, longest, parts, scans_for_class, is_global })

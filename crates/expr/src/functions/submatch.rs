@@ -320,7 +320,8 @@ impl<'t> Subject<'t> {
 
     /// Where `part` can end if it begins at any of `starts`.
     fn ends(&self, part: &Part, starts: &Positions) -> Result<Positions> {
-        self.spend(4 + starts.runs().iter().map(|run| run.last - run.first + 1).sum::<usize>())?;
+        let steps_for_each = if let Kind::Literal(bytes) = &part.kind { 1 + bytes.len() / 64 } else { 1 };
+        self.spend(4 + steps_for_each * starts.runs().iter().map(|run| run.last - run.first + 1).sum::<usize>())?;
         let text = self.text;
         Ok(match &part.kind {
             _ if starts.runs().is_empty() => Positions::default(),
