@@ -294,6 +294,11 @@ fn replace(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     if r.text(1).is_empty() {
         return write_all([r.text(0)], out);
     }
+    if let (&[old], &[new]) = (r.bytes(1), r.bytes(2)) {
+        let replace =
+            |bytes: &mut [u8]| bytes.iter_mut().for_each(|byte| *byte = if *byte == old { new } else { *byte });
+        return write_changed(r.text(0), replace, out);
+    }
     let replacement = r.text(2);
     for (index, field) in Needle::of(r)?.split(r.text(0)).enumerate() {
         if index > 0 {

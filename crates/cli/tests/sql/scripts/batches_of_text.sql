@@ -4,7 +4,7 @@ INSERT INTO phrase SELECT n, t, (ARRAY[',', 'é', ',,', '', NULL, 'ab', ' '])[1 
 FROM (SELECT n, CASE WHEN n % 11 > 0 THEN translate(left(md5(n::text) || md5(n::text), n % 50), '0123456789', ',,é É𝄞AB' || chr(2) || chr(1)) END AS t
       FROM generate_series(1, 400) n) s;
 SELECT id, lower(t), upper(t), initcap(t), reverse(t), lower(c), t || d, concat(t, id, c, NULL, id > 9), concat_ws(d, t, NULL, id, '') FROM phrase;
-SELECT id, replace(t, d, '<>'), replace(t, ',', ''), replace(t, ',,', 'é'), strpos(t, d), strpos(t, 'é'), strpos(t, '') FROM phrase;
+SELECT id, replace(t, d, '<>'), replace(t, ',', ''), replace(t, d, '_'), replace(t, ',,', 'é'), strpos(t, d), strpos(t, 'é'), strpos(t, '') FROM phrase;
 SELECT id, split_part(t, d, 2), split_part(t, d, -1), split_part(t, ',', 3), split_part(t, ',,', -2) FROM phrase;
 SELECT split_part(t, ',', 0) FROM phrase;
 SELECT id, string_to_array(t, d), string_to_array(t, ',', ''), cardinality(string_to_array(t, d)), cardinality(string_to_array(t, ',', '')),
