@@ -124,6 +124,14 @@ pub enum Rule {
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.
     RuntimeKeyFilter,
+    /// Makes a saturated run-time filter again, at the size that the true number of its keys calls for.
+    LargeKeyFilter,
+    /// Applies a run-time filter before a motion, to rows or keys that no scan has.
+    IntermediateKeyFilter,
+    /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
+    PredicateTransfer,
+    /// Drops the rows that an anti join on a dense integer key would drop before they move, by a bitmap of the other side's keys.
+    AntiJoinPrefilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
@@ -191,10 +199,14 @@ pub enum Rule {
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
     BandJoin,
+    /// Looks up a join on one key or another in an index for each, instead of trying every pair.
+    DisjunctiveJoin,
     /// Holds the build side of a semi, anti or mark join on one integer as a bitmap.
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
+    PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.
     BuildSideReordering,
     /// Leaves a join's probe side unread when its build side is empty.

@@ -245,6 +245,29 @@ SELECT max(x.id + y.k), count(*) FROM fact x LEFT JOIN fact y ON x.sparse = y.id
 SELECT fact.id FROM fact JOIN tiny ON k = a;
 -- does not fire: runtime_key_filter
 SELECT max(fact.id + coalesce(b, 0)) FROM fact LEFT JOIN tiny ON k = a;
+SET ledgerline.force_spill = on;
+-- fires: large_key_filter
+SELECT count(*), sum(y.k) FROM fact x JOIN fact y ON y.v = x.v WHERE x.d < 10;
+-- does not fire: large_key_filter
+SELECT fact.id FROM fact JOIN tiny ON k = a;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 1;
+-- fires: intermediate_key_filter
+SELECT count(*), sum(x.id) FROM long x JOIN long y ON x.id % 1000 * 7 = y.id / 2 + 1;
+-- does not fire: intermediate_key_filter
+SELECT fact.id FROM fact JOIN tiny ON k = a;
+-- fires: predicate_transfer
+SELECT sum((SELECT g FROM long WHERE long.id = fact.k)) FROM fact WHERE d = 1;
+-- does not fire: predicate_transfer
+SELECT count(long.g), count(fact.id) FROM (SELECT * FROM fact WHERE d = 1) fact FULL JOIN long ON long.id = fact.k;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 3;
+-- fires: anti_join_prefilter
+SELECT count(*), sum(id) FROM fact x WHERE NOT EXISTS (SELECT FROM fact y WHERE y.k = x.sparse);
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 3;
+-- does not fire: anti_join_prefilter
+SELECT count(*), sum(id) FROM fact x WHERE NOT EXISTS (SELECT FROM long y WHERE y.id = x.k AND y.g < x.d);
 -- fires: runtime_range_filter
 SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter
@@ -386,6 +409,10 @@ SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
 SELECT fact.id, dim.id FROM fact JOIN dim ON k BETWEEN low AND high WHERE fact.id < 3000;
 -- does not fire: band_join
 SELECT count(*) FROM tiny JOIN dim ON a < low OR b > high;
+-- fires: disjunctive_join
+SELECT count(*), count(x.id), sum(dim.id) FROM (SELECT * FROM fact WHERE id < 3000) x LEFT JOIN dim ON x.sparse = dim.low OR x.k = dim.id;
+-- does not fire: disjunctive_join
+SELECT dim.id, a FROM dim LEFT JOIN tiny ON id = a OR grp < b;
 -- fires: bitmap_semi_join
 SELECT count(*) FROM fact WHERE k IN (SELECT low FROM dim);
 -- does not fire: bitmap_semi_join
@@ -394,6 +421,11 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+SET ledgerline.force_spill = on;
+-- fires: partitioned_hash_join
+SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
+-- does not fire: partitioned_hash_join
+SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
 -- fires: build_side_reordering
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: build_side_reordering

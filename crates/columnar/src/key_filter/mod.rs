@@ -3,9 +3,12 @@
 //! It always has the keys' range. Within that it has an exact bitmap if they are dense, a Bloom filter if they are
 //! not, and nothing more if there are too many for either.
 //!
-//! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
+//! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it. Its
+//! [complement](KeyFilter::complement) lets through every other value.
 
 mod format;
+mod large;
+mod trial;
 
 use std::borrow::Cow;
 
@@ -13,7 +16,10 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
+use model::copying::prefetch;
 
+pub use self::large::{KeptMembers, LargeFilterBuilder};
+pub use self::trial::FilterTrial;
 use crate::bloom::string_member;
 use crate::mask::{and_not_null, mask_of};
 use crate::strings::Strings;
@@ -25,6 +31,9 @@ const MAX_LISTED: usize = 512;
 const SMALL_BITMAP_WORDS: usize = 4096;
 /// The most words of a bitmap that are looked at to judge one zone.
 const MAX_JUDGED_WORDS: usize = 256;
+/// A Bloom filter with more words than this is not in the cache, so each word is asked for some rows before it is read.
+const CACHED_WORDS: usize = 16 << 10;
+const LOOKAHEAD: usize = 48;
 const BLOOM_BITS_PER_KEY: usize = 16;
 /// A Bloom filter with more of its bits set than this lets too much through to be worth testing.
 const MAX_FILL: f64 = 0.65;
@@ -34,6 +43,10 @@ pub struct KeyFilterBuilder {
     filter: KeyFilter,
     /// Members that are not in the filter yet. If these are all there are, it can be made just large enough.
     waiting: Vec<i64>,
+    /// If the filter may have to be made again at a larger size: the members that it no longer holds exactly.
+    kept: Option<KeptMembers>,
+    /// How many filters like this one will be merged, as far as is known yet.
+    shares: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +55,8 @@ pub struct KeyFilter {
     hashed: bool,
     /// Whether its keys are dates, by which it can test timestamps too.
     pub(crate) is_of_dates: bool,
+    /// Whether the rows that it rejects would have crossed a motion, so that rejecting even a few of them pays.
+    pub spares_motion: bool,
     /// A power of two.
     max_words: usize,
     /// Of order keys. `min` is above `max` while there are none.
@@ -65,6 +80,11 @@ enum Members {
     /// A member sets four bits of one word. The words number a power of two, and the low bits of a hash choose among
     /// them, so a filter can be halved by folding it and doubled by repeating it.
     Bloom(Vec<u64>),
+    /// Whatever is not in this bitmap, and NULL. Such a filter is complete: nothing is added to it.
+    Except {
+        first_word: i64,
+        words: Vec<u64>,
+    },
     Any,
 }
 
@@ -77,6 +97,7 @@ impl KeyFilterBuilder {
         let filter = KeyFilter {
             hashed,
             is_of_dates: false,
+            spares_motion: false,
             max_words: 1 << (max_bytes / 8).max(1).ilog2(),
             min: i64::MAX,
             max: i64::MIN,
@@ -84,16 +105,16 @@ impl KeyFilterBuilder {
             listed: Some(Vec::new()),
             listed_hashes: hashed.then(Vec::new),
         };
-        Self { filter, waiting: Vec::new() }
+        Self { filter, waiting: Vec::new(), kept: None, shares: 1 }
     }
 
     /// For a filter that lets through whatever is at least one of its keys, if they are floors, or else at most one.
     pub fn of_bounds(are_floors: bool) -> Self {
-        let Self { filter, waiting } = Self::new(Layout::I64, 0);
+        let empty = Self::new(Layout::I64, 0);
         let open_end = if are_floors { i64::MAX } else { i64::MIN };
         Self {
-            filter: KeyFilter { min: open_end, max: open_end, members: Members::Any, listed: None, ..filter },
-            waiting,
+            filter: KeyFilter { min: open_end, max: open_end, members: Members::Any, listed: None, ..empty.filter },
+            ..empty
         }
     }
 
@@ -103,11 +124,39 @@ impl KeyFilterBuilder {
         self
     }
 
+    /// Lets no member be forgotten: each is in some [`Self::take_overflow`] or in the final [`Self::take_kept`].
+    /// `shares` is as for [`Self::finish`]. Knowing it early saves filling a filter that is bound to be saturated.
+    #[must_use]
+    pub fn keeping_members(mut self, shares: usize) -> Self {
+        self.shares = shares;
+        self.kept = Some(KeptMembers { dense: Members::None, others: Vec::new() });
+        self
+    }
+
+    /// Call it after each insert, so that the builder's size stays bounded.
+    pub fn take_overflow(&mut self) -> Vec<i64> {
+        self.kept.as_mut().map_or_else(Vec::new, |kept| std::mem::take(&mut kept.others))
+    }
+
+    /// Call it after the last insert, and before a merge.
+    pub fn take_kept(&mut self) -> Option<KeptMembers> {
+        self.keep_exact_members();
+        self.kept.take()
+    }
+
+    fn keep_exact_members(&mut self) {
+        let Some(kept) = &mut self.kept else { return };
+        if matches!(self.filter.members, Members::Bitmap { .. }) {
+            kept.dense = self.filter.members.clone();
+        }
+        kept.others.extend_from_slice(&self.waiting);
+    }
+
     /// Takes keys as they are, not `comparable`. NULLs are ignored: a join in which NULLs match must not filter.
     pub fn insert(&mut self, keys: &dyn Array) {
         let ordered = without_nulls(order_keys(keys), keys);
         self.filter.widen(bounds(&ordered), Some(&ordered));
-        if !matches!(self.filter.members, Members::Any) {
+        if self.kept.is_some() || !matches!(self.filter.members, Members::Any) {
             self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
         }
     }
@@ -118,25 +167,16 @@ impl KeyFilterBuilder {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.filter.held_bytes() + 8 * self.waiting.capacity()
+        self.filter.held_bytes() + 8 * self.waiting.capacity() + self.kept.as_ref().map_or(0, KeptMembers::held_bytes)
     }
 
     /// `shares` is how many filters like this one will be merged: the number of sites, or 1.
     pub fn finish(mut self, shares: usize) -> KeyFilter {
         let all_waiting = matches!(self.filter.members, Members::None);
         self.filter.add(&self.waiting, all_waiting.then_some(self.waiting.len() * shares));
-        if let Members::Bloom(words) = &mut self.filter.members {
-            // Sixteen bits for each key leave a fifth of them set.
-            while words.len() > 1 && fill(words) * 2.0 * (shares as f64) < 0.2 {
-                let upper = words.split_off(words.len() / 2);
-                words.iter_mut().zip(upper).for_each(|(word, upper)| *word |= upper);
-            }
-            words.shrink_to_fit();
-        }
-        let united_fill = |words| 1.0 - (1.0 - fill(words)).powf(shares as f64);
-        if matches!(&self.filter.members, Members::Bloom(words) if united_fill(words) > MAX_FILL) {
-            self.filter.members = Members::Any;
-        }
+        // Sixteen bits for each key leave a fifth of them set.
+        self.filter.members.fold_while_below(0.1 / shares as f64);
+        self.filter.give_up_if_full(shares);
         self.filter
     }
 
@@ -144,7 +184,11 @@ impl KeyFilterBuilder {
         extend_list(&mut self.filter.listed_hashes, Some(members));
         self.waiting.extend_from_slice(members);
         if self.waiting.len() > self.filter.max_words / 4 {
+            if self.filter.hashed || self.filter.bitmap_words() > self.filter.max_words {
+                self.keep_exact_members();
+            }
             self.filter.add(&self.waiting, None);
+            self.filter.give_up_if_full(self.shares);
             self.waiting.clear();
             // With so many rows, keeping the list costs more than it could save.
             self.filter.listed = None;
@@ -163,17 +207,32 @@ impl KeyFilter {
             (Members::Bitmap { .. }, Members::Bitmap { .. }) => self.make_room(None),
             (_, Members::Bloom(theirs)) => self.become_bloom(theirs.len()),
             (Members::Bloom(_), Members::Bitmap { .. }) => {}
+            (Members::Except { .. }, _) | (_, Members::Except { .. }) => unreachable!("a complement is not merged"),
         }
         self.members.absorb(&other.members);
-        self.give_up_if_full();
+        self.give_up_if_full(1);
     }
 
     pub fn held_bytes(&self) -> usize {
-        let words = match &self.members {
-            Members::Bitmap { words, .. } | Members::Bloom(words) => words.capacity(),
-            Members::None | Members::Any => 0,
-        };
-        8 * (words + self.listed.iter().chain(&self.listed_hashes).map(Vec::capacity).sum::<usize>())
+        8 * (self.members.words().len()
+            + self.listed.iter().chain(&self.listed_hashes).map(Vec::capacity).sum::<usize>())
+    }
+
+    /// Whether it lets through its keys and no others, given that they are integers.
+    pub fn is_exact(&self) -> bool {
+        matches!(self.members, Members::None | Members::Bitmap { .. })
+    }
+
+    /// A filter that rejects just the keys of this one, which must be integers. `None` unless it has them exactly.
+    pub fn complement(self) -> Option<KeyFilter> {
+        let Members::Bitmap { first_word, words } = self.members else { return None };
+        let members = Members::Except { first_word, words };
+        Some(KeyFilter { members, min: i64::MIN, max: i64::MAX, listed: None, ..self })
+    }
+
+    /// The length of a bitmap of the keys' range. There must be a key.
+    fn bitmap_words(&self) -> usize {
+        ((self.max >> 6) - (self.min >> 6)) as usize + 1
     }
 
     /// Takes in the range of some order keys, and the keys themselves if they are known.
@@ -184,17 +243,17 @@ impl KeyFilter {
 
     /// Adds members that are already within the range. `total` is how many there will be in the end, if that is known.
     fn add(&mut self, members: &[i64], total: Option<usize>) {
-        if !members.is_empty() {
+        if !members.is_empty() && !matches!(self.members, Members::Any) {
             self.make_room(total);
             self.members.insert(members.iter().copied());
-            self.give_up_if_full();
+            self.give_up_if_full(1);
         }
     }
 
     /// Leaves a set that can take any member within the range.
     fn make_room(&mut self, total: Option<usize>) {
         let first_word = self.min >> 6;
-        let span = ((self.max >> 6) - (self.min >> 6)) as usize + 1;
+        let span = self.bitmap_words();
         let worthwhile = total.map_or(self.max_words, |total| (4 * total).max(SMALL_BITMAP_WORDS).min(self.max_words));
         match &self.members {
             Members::Bloom(_) | Members::Any => {}
@@ -223,14 +282,19 @@ impl KeyFilter {
         self.members = members;
     }
 
-    fn give_up_if_full(&mut self) {
-        if matches!(&self.members, Members::Bloom(words) if fill(words) > MAX_FILL) {
+    /// Drops a Bloom filter if the union of so many like it would be too full to be of use.
+    fn give_up_if_full(&mut self, shares: usize) {
+        let united_fill = |words| 1.0 - (1.0 - fill(words)).powf(shares as f64);
+        if matches!(&self.members, Members::Bloom(words) if united_fill(words) > MAX_FILL) {
             self.members = Members::Any;
         }
     }
 
     /// `EveryRow` means only that testing the rows would reject none.
     pub(crate) fn judge(&self, zone: Zone) -> Verdict {
+        if matches!(self.members, Members::Except { .. }) {
+            return Verdict::Unknown;
+        }
         let low = zone.min.max(self.min);
         let high = zone.max.min(self.max);
         let none_listed =
@@ -282,20 +346,33 @@ impl KeyFilter {
             _ if self.hashed && matches!(self.members, Members::Bloom(_)) => self.select_members(&hashes(array)),
             _ => self.select_members(&order_keys(array)),
         };
-        and_not_null(mask, array)
+        let mask = and_not_null(mask, array);
+        if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }
     }
 
     fn select_members<T: Copy + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
         match &self.members {
             Members::None => BooleanBuffer::new_unset(values.len()),
             Members::Any => mask_of(values, |value| (self.min..=self.max).contains(&value.into())),
-            Members::Bitmap { first_word, words } => {
+            Members::Bitmap { first_word, words } | Members::Except { first_word, words } => {
                 let Some(last) = words.len().checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
                 mask_of(values, |value| {
                     let member: i64 = value.into();
                     let word = ((member >> 6) - first_word) as usize;
                     (word <= last) & (words[word.min(last)] >> (member & 63) & 1 == 1)
                 })
+            }
+            Members::Bloom(words) if words.len() > CACHED_WORDS => {
+                let hashes: Vec<u64> = values.iter().map(|&value| bloom_hash(value.into())).collect();
+                // A loop that does nothing else has many loads in flight at once.
+                let mask = words.len() - 1;
+                let fetch = |(row, &hash): (usize, &u64)| {
+                    prefetch(words, hashes.get(row + LOOKAHEAD).map_or(0, |&ahead| word_of(ahead) & mask));
+                    words[word_of(hash) & mask]
+                };
+                let mut lacking: Vec<u64> = hashes.iter().enumerate().map(fetch).collect();
+                lacking.iter_mut().zip(&hashes).for_each(|(word, &hash)| *word = !*word & bits_of(hash));
+                mask_of(&lacking, |bits| bits == 0)
             }
             Members::Bloom(words) => mask_of(values, |value| {
                 let (word, bits) = bloom_bits(value.into(), words.len());
@@ -306,17 +383,48 @@ impl KeyFilter {
 }
 
 impl Members {
+    fn words(&self) -> &[u64] {
+        match self {
+            Members::Bitmap { words, .. } | Members::Bloom(words) | Members::Except { words, .. } => words,
+            Members::None | Members::Any => &[],
+        }
+    }
+
+    /// Halves a Bloom filter for as long as fewer of its bits are set than `sparse_fill`.
+    fn fold_while_below(&mut self, sparse_fill: f64) {
+        let Members::Bloom(words) = self else { return };
+        while words.len() > 1 && fill(words) < sparse_fill {
+            let half = words.len() / 2;
+            let (lower, upper) = words.split_at_mut(half);
+            lower.iter_mut().zip(upper).for_each(|(word, upper)| *word |= *upper);
+            words.truncate(half);
+        }
+        words.shrink_to_fit();
+    }
+
     fn insert(&mut self, members: impl Iterator<Item = i64>) {
         match self {
             Members::Bitmap { first_word, words } => {
                 members.for_each(|member| words[((member >> 6) - *first_word) as usize] |= 1 << (member & 63));
             }
             Members::Bloom(words) => {
-                let length = words.len();
-                members.map(|member| bloom_bits(member, length)).for_each(|(word, bits)| words[word] |= bits);
+                let mask = words.len() - 1;
+                let mut hashes = members.map(bloom_hash);
+                let mut group = Vec::new();
+                loop {
+                    group.clear();
+                    group.extend(hashes.by_ref().take(1024));
+                    if group.is_empty() {
+                        return;
+                    }
+                    for (row, &hash) in group.iter().enumerate() {
+                        prefetch(words, group.get(row + LOOKAHEAD).map_or(0, |&ahead| word_of(ahead) & mask));
+                        words[word_of(hash) & mask] |= bits_of(hash);
+                    }
+                }
             }
             Members::Any => {}
-            Members::None => unreachable!("room was made first"),
+            Members::None | Members::Except { .. } => unreachable!("room was made first"),
         }
     }
 
@@ -378,10 +486,26 @@ fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {
 /// A member's word, and its bits in that word.
 #[inline]
 fn bloom_bits(member: i64, words: usize) -> (usize, u64) {
+    let hash = bloom_hash(member);
+    (word_of(hash) & (words - 1), bits_of(hash))
+}
+
+#[inline]
+fn bloom_hash(member: i64) -> u64 {
     let product = u128::from(member as u64 ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
-    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+}
+
+/// The low bits of this number a hash's word.
+#[inline]
+fn word_of(hash: u64) -> usize {
+    (hash >> 16) as usize
+}
+
+#[inline]
+fn bits_of(hash: u64) -> u64 {
     let bit = |shift: u32| 1u64 << (hash >> shift & 63);
-    ((hash >> 16) as usize & (words - 1), bit(58) | bit(52) | bit(46) | bit(40))
+    bit(58) | bit(52) | bit(46) | bit(40)
 }
 
 /// The fraction of bits that are set, judged by the first words.

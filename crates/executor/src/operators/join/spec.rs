@@ -1,5 +1,7 @@
 //! What a join's plan says, turned into positions and compiled expressions.
 
+use std::sync::atomic::AtomicBool;
+
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::batch::comparable;
@@ -7,6 +9,7 @@ use model::{Batch, Layout, Result, Rule, Rules};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
+use super::disjunction::Disjunction;
 use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, BatchSizeCheck};
@@ -21,12 +24,17 @@ pub struct JoinSpec {
     pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
     /// The part of the residual that can be looked up.
     pub band: Option<Band>,
+    /// The same for a join without keys, which then has no band.
+    pub disjunction: Option<Disjunction>,
     /// The parts of the residual that read only the probe side, and only the build side.
     pub probe_condition: Option<OneSidedCondition>,
     pub build_condition: Option<OneSidedCondition>,
     pub outputs: Vec<JoinOutput>,
     /// The columns with which an arranged batch of build rows begins.
     pub build_payload: Vec<ColumnId>,
+    /// For each column of an arranged batch of build rows: whether a table has found too many values in it to number.
+    /// The tables of other partitions then do not try.
+    pub is_varied: Vec<AtomicBool>,
     /// How many rows are expected to probe for each one that is built.
     pub probes_per_row: f64,
     pub rules: Rules,
@@ -68,19 +76,28 @@ impl JoinSpec {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
             Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
         };
+        let disjunction = match &join.residual {
+            Some(residual) if join.keys.is_empty() && context.rules.is_enabled(Rule::DisjunctiveJoin) => {
+                Disjunction::of(residual, &ids(&probe), &ids(&build), context)?
+            }
+            _ => None,
+        };
         // These two keep track of whole groups instead.
         let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
-        let banded = banded.filter(|_| context.rules.is_enabled(Rule::BandJoin));
+        let banded = banded.filter(|_| disjunction.is_none() && context.rules.is_enabled(Rule::BandJoin));
+        let build_side = Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?;
         Ok(Self {
+            is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
+            disjunction,
             probe_condition: OneSidedCondition::of(join.residual.as_ref(), &ids(&probe), context)?,
             build_condition: OneSidedCondition::of(join.residual.as_ref(), &ids(&build), context)?,
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
             probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
-            build: Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?,
+            build: build_side,
             nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
             residual: join.residual.as_ref().map(compile).transpose()?,
             outputs: node.columns.iter().map(|column| source(column.id)).collect::<Result<_>>()?,
