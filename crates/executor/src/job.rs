@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::call::Address;
 use model::{Batch, QueryId, Result, RuleSet, Site};
-use plan::physical::{NodeMetrics, Plan};
+use plan::physical::{NodeMetrics, NodeObservation, Plan};
 use tokio::sync::mpsc;
 
 use crate::runtime::phases;
@@ -40,6 +40,8 @@ pub struct Tuning {
     pub reencode: Option<NonZeroU32>,
     /// What new column files may use, if not the default.
     pub encodings: Option<columnar::Encodings>,
+    /// For tests: whether each site samples all of its scans at the end, and reports its observations.
+    pub reports_observations: bool,
 }
 
 impl Tuning {
@@ -60,6 +62,8 @@ pub struct JobReport {
     pub load: LoadCounters,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
+    /// Empty unless [`Tuning::reports_observations`] is set.
+    pub observations: Vec<NodeObservation>,
 }
 
 /// What a COPY has got through on one site.

@@ -11,8 +11,8 @@ use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
-    NodeMetrics, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges, Routing,
-    RuntimeFilter, RuntimeFilterId, Scan, TableRef,
+    NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
+    Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -231,6 +231,10 @@ model::formats! {
         3 => RoundRobin,
         4 => Explicit(0 => column: Column),
         5 => Narrow { 0 => keys: Vec<Expr>, 1 => segments: u16 },
+        #[since(V2)] 45 => CappedBroadcast {
+            0 => keys: Vec<Expr>, 1 => cap: u64, 2 => standby: MotionId, 3 => agreement: MotionId
+        },
+        #[since(V2)] 46 => Standby { 0 => keys: Vec<Expr> },
     }
 
     enum HotKeys {
@@ -238,6 +242,18 @@ model::formats! {
         1 => Stay(0 => hashes: Vec<u64>),
         2 => Broadcast(0 => hashes: Vec<u64>),
     }
+
+    struct NodeObservation {
+        0 => node: NodeId,
+        1 => rows: u64,
+        2 => done: f64,
+        3 => busy_nanos: u64,
+        4 => sampled_keys: u32,
+        5 => repeated_keys: Vec<(u64, u32)>,
+        6 => sample: Option<ScanSample>,
+    }
+
+    struct ScanSample { 0 => population: u64, 1 => tried: u64, 2 => passed: u64 }
 
     struct NodeMetrics {
         0 => node: NodeId,

@@ -392,6 +392,18 @@ pub enum Routing {
         keys: Vec<Expr>,
         hot: HotKeys,
     },
+    /// For a join's build side. Each sender broadcasts its first `cap` rows, and redistributes any others by `keys`. The sites
+    /// then use the motion `agreement` to learn whether any had others. If none had, they bypass the motion `standby`.
+    CappedBroadcast {
+        keys: Vec<Expr>,
+        cap: u64,
+        standby: MotionId,
+        agreement: MotionId,
+    },
+    /// For the probe side of the same join, from all segments. It redistributes by `keys`, unless it is bypassed.
+    Standby {
+        keys: Vec<Expr>,
+    },
     /// To any receiver, evenly.
     RoundRobin,
     /// To the segment that this `Int4` column names.
@@ -470,6 +482,10 @@ impl Node {
         self.inputs.iter().for_each(|input| input.visit(visitor));
     }
 
+    pub fn is_standby(&self) -> bool {
+        matches!(self.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. }))
+    }
+
     pub fn column_ids(&self) -> Vec<ColumnId> {
         self.columns.iter().map(|column| column.id).collect()
     }
@@ -536,4 +552,34 @@ pub struct NodeMetrics {
     pub busy_nanos: u64,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+}
+
+/// What one site has seen of one node so far, for comparing with the planner's estimates.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    pub node: NodeId,
+    pub rows: u64,
+    /// It is 1 once the node has output all of its rows. Before that it is the share read for a scan, and otherwise 0.
+    pub done: f64,
+    pub busy_nanos: u64,
+    /// For a redistribution: how many of the rows that this site sent had their keys sampled ...
+    pub sampled_keys: u32,
+    /// ... and the [`model::distribution`] hashes that the sample has more than once, with their counts.
+    pub repeated_keys: Vec<(u64, u32)>,
+    pub sample: Option<ScanSample>,
+}
+
+impl NodeObservation {
+    pub fn unopened(node: NodeId) -> Self {
+        Self { node, rows: 0, done: 0.0, busy_nanos: 0, sampled_keys: 0, repeated_keys: Vec::new(), sample: None }
+    }
+}
+
+/// The outcome of trying a scan's filters, without its run-time filters, on a few blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanSample {
+    /// The rows on this site from which those that were tried were drawn.
+    pub population: u64,
+    pub tried: u64,
+    pub passed: u64,
 }

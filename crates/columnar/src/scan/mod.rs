@@ -15,6 +15,7 @@ mod output;
 mod prune;
 mod ranges;
 mod reader;
+mod sample;
 mod selection;
 mod top_n;
 mod totals;
