@@ -41,9 +41,13 @@ use crate::scalar::{ColumnSet, ids};
 
 /// A row id and a segment's id.
 pub const ADDRESS_BYTES: f64 = 12.0;
-/// Rows that are sorted by their ids cost no more to fetch than to scan. If they are at least this wide, and half of
-/// them are expected to be dropped, only the sort and the motions are at risk.
+/// Unless a limit bounds the rows, only columns this wide together are fetched late. Narrower ones gain too little to be
+/// worth a sort and a motion of far more rows than were estimated.
 const WIDE_BYTES: f64 = 128.0;
+/// About what a block of a wide table holds for each of its columns.
+const BLOCK_BYTES_PER_COLUMN: usize = 32 << 10;
+/// For one scan. A second can serve the columns that are read on the way to the first.
+const MOST_FETCHES: usize = 2;
 /// A saving of fewer nanoseconds does not pay for planning twice.
 const LEAST_SAVING: f64 = 300e3;
 
@@ -59,7 +63,9 @@ pub struct Stored {
 impl Stored {
     pub(super) fn new(widths: HashMap<ColumnId, f64>, rows: f64, statistics: Option<&TableStatistics>) -> Self {
         let row_bytes: f64 = statistics.iter().flat_map(|table| table.columns.values()).map(|it| it.width).sum();
-        Self { widths, rows, block_rows: (BATCH_BYTES as f64 / row_bytes).clamp(1.0, BATCH_ROWS as f64) }
+        let columns = statistics.map_or(0, |table| table.columns.len());
+        let block_bytes = (columns * BLOCK_BYTES_PER_COLUMN).max(BATCH_BYTES);
+        Self { widths, rows, block_rows: (block_bytes as f64 / row_bytes).clamp(1.0, BATCH_ROWS as f64) }
     }
 }
 
@@ -76,6 +82,8 @@ struct Step<'p> {
     joined: Rc<ColumnSet>,
     /// Whether its rows will be moved before anything depends on where they are.
     is_free_to_move: bool,
+    /// Whether a limit above may stop reading its rows.
+    may_be_cut_short: bool,
 }
 
 /// A stored column that nothing has read so far, under one of the names that projections have given it.
@@ -104,22 +112,16 @@ struct Spot {
 }
 
 impl Planner<'_> {
-    /// Adds a fetch for each scan that gains by one. Returns the scanned columns that are now fetched.
+    /// Adds the fetches that pay. Returns the scanned columns that are now fetched.
     pub(super) fn add_fetches(&mut self, root: &mut Path) -> ColumnSet {
         let mut deferred = ColumnSet::new();
         for scan in std::mem::take(&mut self.wide_scans) {
-            let top = Step {
-                path: root,
-                position: 0,
-                gang: Gang::Coordinator,
-                wanted: Rc::new(ids(self.outputs)),
-                joined: Rc::default(),
-                is_free_to_move: false,
-            };
-            let Some(steps) = way_to(root, &scan).map(|way| steps_along(top, &way)) else { continue };
-            let Some(spot) = self.best_spot(&steps, &scan) else { continue };
-            deferred.extend(spot.fetched.iter().map(|column| column.scanned));
-            *root = self.with_fetch(&steps, &spot);
+            for _ in 0..MOST_FETCHES {
+                let Some(steps) = way_to(root, &scan).map(|way| steps_along(root, self.outputs, &way)) else { break };
+                let Some(spot) = self.best_spot(&steps, &scan) else { break };
+                deferred.extend(spot.fetched.iter().map(|column| column.scanned));
+                *root = self.with_fetch(&steps, &spot);
+            }
         }
         deferred
     }
@@ -151,7 +153,7 @@ impl Planner<'_> {
     fn spots(&self, steps: &[Step], stored: &Stored) -> Vec<Spot> {
         let leaf = &steps[steps.len() - 1];
         let mut carried = stored_columns(scan_of(leaf));
-        carried.retain(|column| !leaf.joined.contains(&column.name.id));
+        carried.retain(|column| leaf.path.columns.contains(&column.name) && !leaf.joined.contains(&column.name.id));
         let blocks = Blocks { count: self.share_of(leaf) * stored.rows / stored.block_rows, rows: stored.block_rows };
         let mut scanned_rows = leaf.path.rows * self.share_of(leaf);
         // The cost of carrying one byte of each row as far as the current step.
@@ -187,15 +189,21 @@ impl Planner<'_> {
             let share = if has_moved { self.share_of(leaf) } else { self.share_of(step) };
             let volume = Volume { rows: (rows * share).max(1.0), width };
             let fetch_cost = cost::fetch(volume, fetched.len(), blocks, is_ordered);
-            let mut late = fetch_cost + cost::sort(Volume { width: ADDRESS_BYTES, ..volume });
+            let other_width = (self.wanted_width(step) - width).max(0.0) + ADDRESS_BYTES;
+            let mut late = fetch_cost + cost::sort(Volume { width: other_width, ..volume });
             if has_moved {
-                late += self.cost_of_returning(step, Volume { rows, width });
+                late += self.cost_of_returning(step, Volume { rows, width: other_width }, width);
             }
             let early = cost::fetch(Volume { rows: scanned_rows, width }, fetched.len(), blocks, false)
                 + byte_cost * (width - ADDRESS_BYTES);
-            let is_safe = !is_ordered && width >= WIDE_BYTES && 2.0 * volume.rows <= scanned_rows;
+            // Rows that are sorted by their ids cost no more to fetch than to scan, so only the rest is at risk.
+            let is_safe = !is_ordered && 2.0 * volume.rows <= scanned_rows;
             let at_risk = if is_safe { late - fetch_cost } else { late };
-            let is_clear = early - late > at_risk.max(LEAST_SAVING);
+            // The sort would read every row, where the limit would have ended the scan.
+            let defeats_limit = step.may_be_cut_short && !has_stopped;
+            let is_clear = early - late > at_risk.max(LEAST_SAVING)
+                && !defeats_limit
+                && (most_rows.is_some() || width >= WIDE_BYTES);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
             spots.push(Spot {
                 depth,
@@ -236,12 +244,18 @@ impl Planner<'_> {
         cost::carry(held, copied)
     }
 
-    /// The cost of sending addresses to their segments, and of gathering the rows again unless they are free to stay.
-    fn cost_of_returning(&self, step: &Step, rows: Volume) -> f64 {
+    /// The width of the columns that a step must output, without any fetch above it.
+    fn wanted_width(&self, step: &Step) -> f64 {
+        let wanted = step.path.columns.iter().filter(|column| step.wanted.contains(&column.id));
+        wanted.map(|column| self.scanned_widths.get(&column.id).copied().unwrap_or(ADDRESS_BYTES)).sum()
+    }
+
+    /// The cost of sending rows to their segments, and of gathering them with the fetched columns unless they may stay.
+    fn cost_of_returning(&self, step: &Step, rows: Volume, fetched_width: f64) -> f64 {
         let from = step.path.locus.sites;
-        let addresses = Volume { width: ADDRESS_BYTES, ..rows };
-        let out = self.cluster.motion_cost(from, Move::Redistribute, addresses, self.cluster.share(Sites::Spread), 0.0);
-        let back = self.cluster.motion_cost(Sites::Spread, Move::Gather, rows, 1.0, 0.0);
+        let whole_rows = Volume { width: rows.width + fetched_width, ..rows };
+        let out = self.cluster.motion_cost(from, Move::Redistribute, rows, self.cluster.share(Sites::Spread), 0.0);
+        let back = self.cluster.motion_cost(Sites::Spread, Move::Gather, whole_rows, 1.0, 0.0);
         if step.gang == Gang::All { out } else { out + back }
     }
 
@@ -341,8 +355,16 @@ fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
     }
 }
 
-fn steps_along<'p>(top: Step<'p>, way: &[usize]) -> Vec<Step<'p>> {
-    let mut steps = vec![top];
+fn steps_along<'p>(root: &'p Path, outputs: &[Column], way: &[usize]) -> Vec<Step<'p>> {
+    let mut steps = vec![Step {
+        path: root,
+        position: 0,
+        gang: Gang::Coordinator,
+        wanted: Rc::new(ids(outputs)),
+        joined: Rc::default(),
+        is_free_to_move: false,
+        may_be_cut_short: false,
+    }];
     for &position in way {
         let above = &steps[steps.len() - 1];
         let operator = &above.path.operator;
@@ -371,6 +393,8 @@ fn steps_along<'p>(top: Step<'p>, way: &[usize]) -> Vec<Step<'p>> {
                 above.joined.clone()
             },
             is_free_to_move,
+            may_be_cut_short: matches!(operator, Operator::Limit { limit: Some(_), .. })
+                || above.may_be_cut_short && !is_stopped_by(operator, position),
         });
     }
     steps
