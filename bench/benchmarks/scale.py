@@ -41,7 +41,7 @@ def counters(cluster):
         user = int(fields[11]) / TICKS_A_SECOND
         kernel = int(fields[12]) / TICKS_A_SECOND
         counts.update(user=user, kernel=kernel, leader=(user + kernel) * (process["role"] == "coordinator"))
-    names, values = (line.split() for line in re.findall(r"TcpExt: (.*)", Path("/proc/net/netstat").read_text()))
+    names, values = (line.split() for line in re.findall(r"(?m)^TcpExt: (.*)", Path("/proc/net/netstat").read_text()))
     counts["messages"] = int(values[names.index("TCPOrigDataSent")])
     counts["bytes"] = int(re.search(r"\blo: *(\d+)", Path("/proc/net/dev").read_text())[1])
     counts["switches"] = int(re.search(r"ctxt (\d+)", Path("/proc/stat").read_text())[1])

@@ -84,9 +84,10 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let credentials = secrets.credentials(&config)?;
     let dir = folder.dir_of(process);
     let directory = directory_in(&folder, config)?;
-    let runtime = runtime("io", SEGMENT_IO_THREADS).build()?;
-    let Err(error) =
-        runtime.block_on(segment::run(segment::Settings { directory, credentials, segment, host, slot, dir }));
+    let runtime = runtime("io", std::env::var("LL_IO").map_or(SEGMENT_IO_THREADS, |it| it.parse().unwrap())).build()?;
+    // On this thread, each of the copy's timers and heartbeats would wake a second thread.
+    let serving = runtime.spawn(segment::run(segment::Settings { directory, credentials, segment, host, slot, dir }));
+    let Err(error) = runtime.block_on(serving)?;
     abandon(runtime);
     let hint = error.hint.as_ref().map(|hint| format!(". {hint}")).unwrap_or_default();
     folder.record_error(process, &format!("{}{hint}", error.message));

@@ -15,6 +15,8 @@ model::formats! {
         1 => Want { 0 => bytes: usize },
         2 => Hello,
         3 => End { 0 => rows: u64 },
+        #[since(V2)] 57 => Bypassed { 0 => rows: u64 },
+        #[since(V2)] 58 => Expect { 0 => senders: Vec<Site> },
     }
 
     enum Answer { 0 => Refill { 0 => bytes: usize }, 1 => Grant, 2 => HangUp }
@@ -28,7 +30,7 @@ model::formats! {
     }
 
     struct StreamId { 0 => query: QueryId, 1 => channel: Channel, 2 => from: Site, 3 => to: Site }
-    enum Leg { 0 => First, 1 => Second }
+    enum Leg { 0 => First, 1 => Second, #[since(V2)] 57 => FirstHandover, #[since(V2)] 58 => SecondHandover }
     call AtWork(0 => mailbox_keys: Vec<MailboxKey>)
 
     enum Status { 0 => AtWork, 1 => InDoubt, 2 => Gone }

@@ -17,7 +17,7 @@ use model::{Result, Site, SqlError};
 const FEW_BYTES: usize = 32 << 10;
 
 /// From a sender to a receiver.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
     Rows {
         rows: u64,
@@ -34,11 +34,19 @@ pub enum Notice {
     End {
         rows: u64,
     },
+    /// Ends the stream as `End` does, and says that the sender has other rows, which it sends on by itself.
+    Bypassed {
+        rows: u64,
+    },
+    /// Names more senders, whose streams must end too.
+    Expect {
+        senders: Vec<Site>,
+    },
 }
 
 impl Notice {
-    pub fn is_last(self) -> bool {
-        matches!(self, Notice::End { .. } | Notice::Rows { total: Some(_), .. })
+    pub fn is_last(&self) -> bool {
+        matches!(self, Notice::End { .. } | Notice::Bypassed { .. } | Notice::Rows { total: Some(_), .. })
     }
 }
 
@@ -95,6 +103,8 @@ pub struct Inbox<T> {
     is_read_by_sender: bool,
     /// Whether the reader would sooner sleep until the last stream ends than be woken for a few rows.
     pub is_unhurried: bool,
+    /// The senders whose streams ended with [`Notice::Bypassed`].
+    pub bypassed_by: Vec<Site>,
     /// What the driver must now send.
     pub answers: Vec<(Site, Answer)>,
 }
@@ -119,6 +129,7 @@ impl<T> Default for Inbox<T> {
             hung_up,
             is_read_by_sender,
             is_unhurried: false,
+            bypassed_by: Vec::new(),
             answers,
         }
     }
@@ -127,10 +138,14 @@ impl<T> Default for Inbox<T> {
 impl<T> Inbox<T> {
     pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize) {
         self.terms = Some(Terms { pool: budget / 2, allowance });
+        self.expect(senders);
+        self.grant_in_turn();
+    }
+
+    fn expect(&mut self, senders: &[Site]) {
         for &sender in senders {
             self.streams.entry(sender).or_default();
         }
-        self.grant_in_turn();
     }
 
     pub fn receive(&mut self, from: Site, notice: Notice, contents: T) -> Result<()> {
@@ -151,6 +166,11 @@ impl<T> Inbox<T> {
             }
             Notice::Want { bytes } => self.wants.push_back((from, bytes)),
             Notice::End { rows } => self.end(from, rows)?,
+            Notice::Bypassed { rows } => {
+                self.end(from, rows)?;
+                self.bypassed_by.push(from);
+            }
+            Notice::Expect { senders } => self.expect(&senders),
         }
         self.grant_in_turn();
         debug_assert_eq!(
@@ -175,20 +195,22 @@ impl<T> Inbox<T> {
         Ok(())
     }
 
-    /// Whether every sender that it knows of has ended. It knows of all once it is open.
+    /// Whether every sender that it knows of has ended. Once it is open, it knows of all but those that a
+    /// sender has yet to name, which that sender does before it ends.
     pub fn is_complete(&self) -> bool {
         self.ended_streams == self.streams.len()
     }
 
     /// Whether to wake a reader for this notice, although other streams have yet to end.
-    pub fn is_worth_waking_for(&self, notice: Notice) -> bool {
+    pub fn is_worth_waking_for(&self, notice: &Notice) -> bool {
         match notice {
             // A merge may be waiting for this very sender.
             _ if self.is_read_by_sender => true,
             // These rows hold up nobody: their sender has ended, and they take nothing from the pool.
             Notice::Rows { bytes: ..=FEW_BYTES, granted: false, total: Some(_), .. } => !self.is_unhurried,
             Notice::Rows { .. } => true,
-            Notice::Want { .. } | Notice::Hello | Notice::End { .. } => false,
+            Notice::Want { .. } | Notice::Hello | Notice::Expect { .. } => false,
+            Notice::End { .. } | Notice::Bypassed { .. } => false,
         }
     }
 
@@ -308,11 +330,11 @@ mod tests {
     fn an_unhurried_reader_sleeps_only_beside_rows_that_no_sender_waits_on() {
         let mut inbox = inbox();
         let rows = |granted, total| Notice::Rows { rows: 1, bytes: 9, granted, total };
-        assert!(inbox.is_worth_waking_for(rows(false, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(false, Some(1))));
         inbox.is_unhurried = true;
-        assert!(!inbox.is_worth_waking_for(rows(false, Some(1))));
-        assert!(inbox.is_worth_waking_for(rows(true, Some(1))));
-        assert!(inbox.is_worth_waking_for(rows(false, None)));
+        assert!(!inbox.is_worth_waking_for(&rows(false, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(true, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(false, None)));
     }
 
     #[test]
@@ -320,6 +342,18 @@ mod tests {
         let mut inbox = inbox();
         inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
         assert!(matches!(inbox.take(None), Taken::NotYet));
+        inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::Ended));
+    }
+
+    #[test]
+    fn the_motion_also_waits_for_a_sender_that_another_has_named() {
+        let mut inbox = Inbox::default();
+        inbox.open(&[A], 200, allowance(200, 2));
+        inbox.receive(A, Notice::Expect { senders: vec![B] }, "").unwrap();
+        inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::NotYet));
+        assert_eq!(inbox.awaited().collect::<Vec<_>>(), [B]);
         inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
         assert!(matches!(inbox.take(None), Taken::Ended));
     }

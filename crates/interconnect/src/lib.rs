@@ -20,5 +20,5 @@ mod watchdog;
 pub use backoff::limit_backoff;
 pub use calls::CallError;
 pub use network::Network;
-pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
+pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams, without_large_dictionaries};
 pub use trust::Credentials;

@@ -111,11 +111,12 @@ impl Mailbox {
     pub fn deliver(&self, stream: StreamId, notice: Notice, contents: Contents, path: Path) {
         self.state.lock().paths_back.entry(stream.from).or_insert(path);
         let received = self.with_inbox(stream.channel, |inbox, changed| {
+            let is_worth_waking = inbox.is_worth_waking_for(&notice);
             let received = inbox.receive(stream.from, notice, contents);
             // One batch is work for one reader, but the last end concerns them all.
             if inbox.is_complete() {
                 changed.notify_waiters();
-            } else if inbox.is_worth_waking_for(notice) {
+            } else if is_worth_waking {
                 changed.notify_one();
             }
             received

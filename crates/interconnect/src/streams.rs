@@ -25,6 +25,9 @@ const MAX_BATCH_BYTES: usize = 32 << 20;
 pub enum Leg {
     First,
     Second,
+    /// Before each leg, a sender with few rows may hand them to another sender.
+    FirstHandover,
+    SecondHandover,
 }
 
 pub type Channel = (MotionId, Leg);
@@ -131,10 +134,34 @@ impl MotionSender {
     /// Tells each receiver how many rows it should have, unless it knows or does not care.
     /// Call it once, after the last `send` has returned.
     pub async fn finish(&self) -> Result<()> {
+        self.finish_with(|rows| Notice::End { rows }).await
+    }
+
+    /// Finishes, and has this site listed in [`MotionReceiver::bypassed_by`]. No send may have been the last.
+    pub async fn finish_as_bypassed(&self) -> Result<()> {
+        for &to in &self.receivers {
+            assert!(!self.with_outflow(to, |outflow| outflow.has_ended)?, "a receiver would miss the other rows");
+        }
+        self.finish_with(|rows| Notice::Bypassed { rows }).await
+    }
+
+    /// Tells the receivers to wait for the streams of these other senders too. No send may have been the last.
+    pub async fn announce(&self, senders: Vec<Site>) -> Result<()> {
+        if senders.is_empty() {
+            return Ok(());
+        }
+        let announce = async |&to: &Site| {
+            let notice = Notice::Expect { senders: senders.clone() };
+            self.post(to, &self.path(to).await?, notice, Bytes::new().into()).await
+        };
+        try_join_all(self.receivers.iter().map(announce)).await.map(drop)
+    }
+
+    async fn finish_with(&self, notice: fn(u64) -> Notice) -> Result<()> {
         let end = async |&to: &Site| {
             let untold = |outflow: &mut Outflow| (!outflow.has_ended && !outflow.hung_up).then_some(outflow.rows);
             let Some(rows) = self.with_outflow(to, untold)? else { return Ok(()) };
-            self.post(to, &self.path(to).await?, Notice::End { rows }, Bytes::new().into()).await
+            self.post(to, &self.path(to).await?, notice(rows), Bytes::new().into()).await
         };
         try_join_all(self.receivers.iter().map(end)).await.map(drop)
     }
@@ -240,7 +267,8 @@ impl MotionSender {
     }
 }
 
-fn without_large_dictionaries(batch: &Batch) -> Result<NarrowBatch> {
+/// Prepares a batch for [`MotionSender::send_narrow`].
+pub fn without_large_dictionaries(batch: &Batch) -> Result<NarrowBatch> {
     check_size(batch.flat_bytes())?;
     memory::refusable(|| batch.flatten_sparse()).map(NarrowBatch::from)
 }
@@ -285,6 +313,11 @@ impl MotionReceiver {
     /// A batch from one sender, by its position in `senders`: for merging.
     pub async fn next_from(&self, sender: usize) -> Result<Option<Batch>> {
         self.take(Some(self.senders[sender])).await?.as_ref().map(NarrowBatch::widen).transpose()
+    }
+
+    /// Once all rows have been read: the senders that ended with [`MotionSender::finish_as_bypassed`].
+    pub fn bypassed_by(&self) -> Result<Vec<Site>> {
+        self.ends.mailbox.with_inbox(self.channel, |inbox, _| inbox.bypassed_by.clone())
     }
 
     /// Tells the senders that no more rows are wanted. Dropping the receiver before its end does too.

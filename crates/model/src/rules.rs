@@ -245,6 +245,8 @@ pub enum Rule {
     NarrowMotionBuffers,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
+    /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
+    MotionCollectors,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

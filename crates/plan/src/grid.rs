@@ -159,6 +159,22 @@ impl Grid {
         [self.hub_of(segment), self.head].into_iter().find(|step| *step != segment)
     }
 
+    /// The segment that collects for this one's row. The segments of a short last row have different relays, and so each
+    /// is its own collector.
+    pub fn collector_in_row(self, segment: SegmentId, turn: u16) -> SegmentId {
+        if segment.0 / self.width == self.segments / self.width {
+            return segment;
+        }
+        self.relay(segment, self.head.0.wrapping_add(turn) % self.width)
+    }
+
+    /// The segment that collects for this one's column. Those of different columns are in different rows, and so hosts.
+    pub fn collector_in_column(self, segment: SegmentId, turn: u16) -> SegmentId {
+        let column = self.column(segment);
+        let row = self.head.0.wrapping_add(turn).wrapping_add(column) % (self.segments / self.width);
+        SegmentId(row * self.width + column)
+    }
+
     pub fn children(self, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
         self.all().filter(move |other| self.parent(*other) == Some(segment))
     }
@@ -261,6 +277,23 @@ mod tests {
                 let hub = Site::Segment(grid.hub_of(segment));
                 assert!(grid.contains(Gang::Hubs, hub));
                 assert_eq!(reached(grid, Gang::All, Gang::Hubs, Site::Segment(segment)), [hub]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_collector_sends_to_the_same_sites_as_its_members_and_they_are_among_those() {
+        for grid in grids().filter(|grid| grid.has_relays()) {
+            let peers = |segment| grid.peers(Gang::All, Gang::All, Site::Segment(segment));
+            for member in grid.all() {
+                let collector = grid.collector_in_row(member, 5);
+                assert_eq!(grid.collector_in_row(collector, 5), collector);
+                assert_eq!(peers(collector).sends_to, peers(member).sends_to);
+                assert!(peers(collector).sends_to.contains(&Site::Segment(member)));
+                let collector = grid.collector_in_column(member, 5);
+                assert_eq!(grid.collector_in_column(collector, 5), collector);
+                assert_eq!(peers(collector).relays_to, peers(member).relays_to);
+                assert!(peers(collector).relays_to.contains(&Site::Segment(member)));
             }
         }
     }

@@ -474,6 +474,12 @@ SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DIST
 -- does not fire: hash_distinct_aggregation
 SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
 SET ledgerline.grid_width = 2;
+-- fires: motion_collectors
+SELECT count(DISTINCT k) FROM fact;
+SET ledgerline.grid_width = 2;
+-- does not fire: motion_collectors
+SELECT count(*) FROM fact;
+SET ledgerline.grid_width = 2;
 -- fires: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers

@@ -5,8 +5,9 @@
 //! buffer joins each target's runs.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, Int16Array, UInt32Array};
 use memory::packing::{NarrowBatch, NarrowColumn};
 use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
@@ -93,6 +94,26 @@ impl Scatter {
         self.bytes
     }
 
+    /// Whether the buffer takes no more than `bytes`, and its rows would make a single batch.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        self.bytes <= bytes && self.batches.iter().map(|it| it.batch.flat_bytes()).sum::<usize>() <= MOST_JOINED_BYTES
+    }
+
+    /// Returns all the rows, if there are any, with their targets as a last column of type `Int2`.
+    pub fn into_rows_with_targets(self) -> Result<Option<NarrowBatch>> {
+        let mut targets = Vec::new();
+        for sorted in &self.batches {
+            (0..self.ways).for_each(|target| targets.extend(sorted.run(target).map(|_| target as i16)));
+        }
+        if targets.is_empty() {
+            return Ok(None);
+        }
+        let runs: Vec<_> = self.batches.iter().map(|sorted| (&sorted.batch, 0..sorted.batch.rows())).collect();
+        let mut rows = NarrowBatch::join(&runs)?;
+        rows.push_column((Arc::new(Int16Array::from(targets)) as ArrayRef).into());
+        Ok(Some(rows))
+    }
+
     /// Empties the buffer. Each target gets its rows in the order in which they came.
     /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
     pub fn drain_narrow(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, NarrowBatch)>> + use<> {
@@ -145,8 +166,6 @@ impl Sorted {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{Int64Array, StringArray};
 
     use super::*;

@@ -126,6 +126,11 @@ impl Sizer {
             Operator::Motion(motion) => {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
                 own = at_most(legs * 2 * self.motion_bytes);
+                if legs == 2 && motion.senders == Gang::All && gang == Gang::All {
+                    // Any segment may be a collector, and hold the rows of its whole row of the grid.
+                    let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(self.grid.width().into());
+                    own = own.with(MemoryNeed::exactly(collected.min(2 * self.motion_bytes)), usize::max);
+                }
                 below = motion.senders;
             }
             Operator::Insert { table, values, .. } => {

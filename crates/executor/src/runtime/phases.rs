@@ -25,6 +25,8 @@
 //! - The workers of a partitioned join wait for each other at the end of its probe side. Those that are still busy
 //!   need nothing from those that wait, since any worker of a pipeline can take its next batch.
 //! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
+//! - A collector reads what its members hand over once its own input has ended. A member hands over only when its input
+//!   has ended too, so neither holds up a motion beneath them.
 //! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it. All sites then
 //!   have the same filter, so all or none go on to enlarge it, by the same tree.
 //! - The reports of a [`crate::operator::Collective`] are united in the same way, once a segment has filled it.

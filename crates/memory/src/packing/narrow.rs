@@ -290,6 +290,11 @@ impl NarrowBatch {
         self.rows
     }
 
+    /// Adds a last column, which must have a value for each row.
+    pub fn push_column(&mut self, column: NarrowColumn) {
+        self.columns.push(column);
+    }
+
     /// Copies one or more runs of rows, end to end.
     pub fn join(runs: &[(&Self, Range<usize>)]) -> Result<Self> {
         let rows = runs.iter().map(|(_, run)| run.len()).sum();

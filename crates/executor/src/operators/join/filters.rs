@@ -232,9 +232,10 @@ async fn unite_small(local: &SiteContext, motion: MotionId, mut filter: KeyFilte
     }
     let absorb = |filter: &mut KeyFilter, leg: Leg, batch: &Batch| {
         let theirs = codec::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?;
-        match leg {
-            Leg::First => filter.merge(&theirs),
-            Leg::Second => *filter = theirs,
+        if leg == Leg::First {
+            filter.merge(&theirs);
+        } else {
+            *filter = theirs;
         }
         Ok(())
     };

@@ -1,12 +1,13 @@
 //! The two ends of a motion. The interconnect carries the batches; this decides which rows go where, and when.
 //!
 //! In a large cluster they go by way of relays ([`plan::Grid`]). A relay is the receiver of a motion's first leg and
-//! the sender of its second.
+//! the sender of its second. In each leg, senders with few rows leave them to a [`collector`].
 //!
 //! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
 //! receivers there are. In a large cluster they borrow a few times that, while it is spare.
 
 mod all_gather;
+mod collector;
 mod in_step;
 mod receive;
 mod route;

@@ -6,6 +6,7 @@ use interconnect::Leg;
 use model::{Result, Rule, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
+use super::collector::Collectors;
 use super::in_step::InStep;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
@@ -39,7 +40,8 @@ pub fn listen(
     senders: &[Site],
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let receiver = local.streams.receiver((motion.id, leg), senders);
+    let collectors = Collectors::of(local, node, motion, leg).map(|collectors| collectors.among(senders));
+    let receiver = local.streams.receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
     if let Routing::Gather { merge } = &motion.routing
         && is_merged(motion)
     {

@@ -23,7 +23,8 @@ pub enum Router {
     /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
     /// as an extra column, so that the relay need not hash the keys again.
     ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
-    /// Forwards each row from a relay to one of `receivers` segments, as named by the column that `ToRelay` appended.
+    /// Forwards each row to one of `receivers` stops, as named by its last column. `ToRelay` appended that column, or the
+    /// sender that handed the row to this collector.
     FromRelay { receivers: u16 },
 }
 

@@ -6,9 +6,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use interconnect::{Leg, MotionSender};
+use interconnect::{Leg, MotionSender, without_large_dictionaries};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rule, Site};
@@ -16,8 +16,10 @@ use plan::MotionPeers;
 use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
+use super::collector::{Collectors, Handover};
 use super::receive::{is_merged, listen};
 use super::route::{Destination, Router, is_by_row};
+use crate::operators::rowwise;
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
 use crate::rowset::scatter::Scatter;
@@ -38,10 +40,14 @@ const ROUND_ROBIN_IN_FLIGHT: usize = 4;
 const GATHER_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a motion that takes long looks whether its receivers have all hung up.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The same for a motion whose receivers seldom hang up. Its first look costs a message to each of them.
+const UNHURRIED_WATCH_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What a site's workers share.
 struct Outlet {
-    sender: MotionSender,
+    sender: Arc<MotionSender>,
+    /// Present if this site may leave its rows to a collector.
+    handover: Option<Handover>,
     receivers: u16,
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
@@ -66,8 +72,16 @@ struct Outlet {
 enum Payload {
     /// The router chooses a receiver for each row.
     Rows(Router),
-    /// Whole batches: the columns at these positions, or else all.
-    Batches(Option<Vec<usize>>),
+    /// Whole batches.
+    Batches,
+}
+
+/// One worker's rows that wait to be sent, sorted by their stops.
+struct RowBuffer {
+    rows: Scatter,
+    held: Reservation,
+    /// The spare memory by which it has been stretched.
+    borrowed: Reservation,
 }
 
 /// Sends the rows of `workers` to `receivers`, the gang above the motion `node`.
@@ -76,7 +90,7 @@ pub async fn send(
     node: &Node,
     motion: &Motion,
     receivers: Gang,
-    workers: Vec<Rows>,
+    mut workers: Vec<Rows>,
 ) -> Result<()> {
     let grid = local.grid;
     let available = node.inputs[0].column_ids();
@@ -92,7 +106,10 @@ pub async fn send(
     )? {
         Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
         Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
-        None => Payload::Batches(Some(sent)),
+        None => {
+            workers = rowwise::select(workers, &sent);
+            Payload::Batches
+        }
     };
     let stops = grid.peers(motion.senders, receivers, local.here).sends_to;
     send_leg(local, node, motion, (Leg::First, &stops), payload, workers).await
@@ -106,7 +123,7 @@ pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers:
     }
     let payload = match is_by_row(&motion.routing) {
         true => Payload::Rows(Router::FromRelay { receivers: relays_to.len() as u16 }),
-        false => Payload::Batches(None),
+        false => Payload::Batches,
     };
     // One worker has the whole buffer, and so makes the largest messages.
     let rows = listen(local, node, motion, Leg::First, &relays_from, 1)?;
@@ -130,8 +147,12 @@ async fn send_leg(
     let is_loading = local.loading.contains(&node.id);
     let legs = if local.grid.has_relays() { 2 } else { 1 };
     let parts = if is_loading { 4 * legs } else { workers.len() };
+    let sender = Arc::new(local.streams.sender((motion.id, leg), stops));
+    let collectors = Collectors::of(local, node, motion, leg);
+    let mut collected = collectors.and_then(|collectors| collectors.collect(local, motion, stops, sender.clone()));
     let outlet = Arc::new(Outlet {
-        sender: local.streams.sender((motion.id, leg), stops),
+        sender,
+        handover: collectors.and_then(|collectors| collectors.handover(local, motion, workers.len())),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
         narrows: matches!(payload, Payload::Rows(_))
@@ -153,35 +174,53 @@ async fn send_leg(
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
     });
-    let start = |rows| {
+    let start = |rows: Rows| {
         let outlet = outlet.clone();
+        // The first worker goes on to the rows that were handed over. No other can end a stream while it is at work.
+        let collected = collected.take();
         local.tasks.spawn(async move {
             match &outlet.payload {
-                Payload::Rows(router) => outlet.send_by_row(router, rows).await?,
-                Payload::Batches(sent) => outlet.send_by_batch(sent.as_deref(), rows).await?,
+                Payload::Rows(router) => outlet.send_by_row(router, rows, collected).await?,
+                Payload::Batches => outlet.send_by_batch(rows.chain(stream::iter(collected).flatten()).boxed()).await?,
             }
             outlet.at_work.fetch_sub(1, SeqCst);
             Ok(())
         })
     };
     let tasks: Vec<_> = workers.into_iter().map(start).collect();
+    let is_unhurried = stops.len() > 1
+        && local.unhurried_motions.contains(&node.id)
+        && local.context.rules.is_enabled(Rule::DeferredMotionWakeups);
+    let interval = if is_unhurried { UNHURRIED_WATCH_INTERVAL } else { WATCH_INTERVAL };
     tokio::select! {
         biased;
         sent = try_join_all(tasks) => drop(sent?),
-        unwanted = outlet.until_unwanted(), if outlet.may_stop => unwanted?,
+        unwanted = outlet.until_unwanted(interval), if outlet.may_stop => unwanted?,
     }
-    outlet.sender.finish().await
+    match &outlet.handover {
+        Some(handover) => handover.finish(&outlet.sender).await,
+        None => outlet.sender.finish().await,
+    }
 }
 
 impl Outlet {
     /// Stops the workers that are not sending, because their input finds no rows or is itself waiting for some.
-    async fn until_unwanted(&self) -> Result<()> {
-        tokio::time::sleep(WATCH_INTERVAL).await;
-        self.sender.say_hello().await?;
-        while self.sender.is_wanted() {
+    async fn until_unwanted(&self, interval: Duration) -> Result<()> {
+        tokio::time::sleep(interval).await;
+        if self.handover.as_ref().is_none_or(Handover::bypass) {
+            self.sender.say_hello().await?;
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
+        while self.sender.is_wanted() {
+            tokio::time::sleep(interval).await;
+        }
         Ok(())
+    }
+
+    /// The streams to the receivers. Once they are used, this site hands over no more rows.
+    fn direct(&self) -> &MotionSender {
+        assert!(self.handover.as_ref().is_none_or(Handover::bypass), "nobody would wait for these rows");
+        &self.sender
     }
 
     async fn next(&self, rows: &mut Rows) -> Result<Option<Batch>> {
@@ -193,20 +232,39 @@ impl Outlet {
         self.at_work.load(SeqCst) == 1
     }
 
-    async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
+    async fn send_by_row(&self, router: &Router, rows: Rows, collected: Option<Rows>) -> Result<()> {
+        let mut buffer = RowBuffer {
+            rows: Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows),
+            held: self.meter.memory.reservation(),
+            borrowed: self.meter.memory.reservation(),
+        };
+        self.route(router, rows, &mut buffer).await?;
+        if let Some(collected) = collected {
+            self.route(&Router::FromRelay { receivers: self.receivers }, collected, &mut buffer).await?;
+        }
+        let is_last = self.is_alone();
+        match &self.handover {
+            Some(handover) if buffer.rows.is_within(handover.most_bytes) && handover.claim(is_last) => {
+                let Some(rows) = self.meter.time(|| buffer.rows.into_rows_with_targets())? else { return Ok(()) };
+                handover.send(rows, is_last).await
+            }
+            _ => self.flush(&mut buffer.rows, is_last).await,
+        }
+    }
+
+    /// Adds all of `rows` to the buffer, and sends it whenever it is full.
+    async fn route(&self, router: &Router, rows: Rows, buffer: &mut RowBuffer) -> Result<()> {
+        let RowBuffer { rows: buffer, held, borrowed } = buffer;
         let mut rows = coalesce(rows);
-        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows);
-        let mut held = self.meter.memory.reservation();
-        let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
             self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
-            grow(&mut held, buffer.bytes().saturating_sub(borrowed.size()))?;
-            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(&mut borrowed) {
-                self.flush(&mut buffer, false).await?;
-                borrowed = self.meter.memory.reservation();
+            grow(held, buffer.bytes().saturating_sub(borrowed.size()))?;
+            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(borrowed) {
+                self.flush(buffer, false).await?;
+                *borrowed = self.meter.memory.reservation();
             }
         }
-        self.flush(&mut buffer, self.is_alone()).await
+        Ok(())
     }
 
     /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
@@ -232,7 +290,7 @@ impl Outlet {
             message = next()?;
             let has_more = message.as_ref().is_some_and(|(following, _)| *following == stop);
             let to = (stop != everyone).then_some(stop);
-            let mut send = Box::pin(self.sender.send_narrow(to, batch, is_final && !has_more && to.is_some()));
+            let mut send = Box::pin(self.direct().send_narrow(to, batch, is_final && !has_more && to.is_some()));
             match futures::poll!(&mut send) {
                 Poll::Ready(sent) => sent?,
                 Poll::Pending => waiting.push(send),
@@ -246,7 +304,7 @@ impl Outlet {
     }
 
     /// Keeps the order of rows, unless it sends them round robin.
-    async fn send_by_batch(&self, sent: Option<&[usize]>, mut rows: Rows) -> Result<()> {
+    async fn send_by_batch(&self, mut rows: Rows) -> Result<()> {
         let mut held = self.meter.memory.reservation();
         let mut buffer = Vec::new();
         let mut buffered_rows = 0;
@@ -273,7 +331,7 @@ impl Outlet {
                         continue;
                     }
                     let flatten = if self.is_broadcast { Batch::flatten_sparse } else { Batch::flatten };
-                    let batch = self.meter.time(|| flatten(&sent.map_or(batch.clone(), |sent| batch.project(sent))))?;
+                    let batch = self.meter.time(|| flatten(&batch))?;
                     buffered_rows += batch.rows();
                     buffered_bytes += batch.flat_bytes();
                     buffer.push(batch);
@@ -289,7 +347,14 @@ impl Outlet {
             }
         }
         under_way.try_collect::<()>().await?;
-        self.deliver(buffer, turn, self.is_alone()).await
+        let is_last = self.is_alone();
+        match &self.handover {
+            Some(handover) if buffered_rows > 0 && buffered_bytes <= handover.most_bytes && handover.claim(is_last) => {
+                let rows = self.meter.time(|| without_large_dictionaries(&Batch::concat_coded(&buffer)?))?;
+                handover.send(rows, is_last).await
+            }
+            _ => self.deliver(buffer, turn, is_last).await,
+        }
     }
 
     async fn deliver(&self, batches: Vec<Batch>, turn: u16, is_last: bool) -> Result<()> {
@@ -299,9 +364,9 @@ impl Outlet {
         let batch = self.meter.time(|| Batch::concat_coded(&batches))?;
         drop(batches);
         if self.is_broadcast {
-            self.sender.broadcast(&batch, is_last).await
+            self.direct().broadcast(&batch, is_last).await
         } else {
-            self.sender.send(turn.into(), &batch, is_last).await
+            self.direct().send(turn.into(), &batch, is_last).await
         }
     }
 }
