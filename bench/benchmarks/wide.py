@@ -33,7 +33,7 @@ from workloads.closebench import Query
 
 QUERIES = servers.CLOSEBENCH.with_name("kestrel") / "queries"
 REDISTRIBUTE = {"broadcast": "off", "early_aggregation": "off", "runtime_filters": "off"}
-# Each of two legs has 1 MiB at its receiving end and up to 4 at the other, besides the batches on their way in.
+# Each of two legs has 2 MiB at its receiving end and up to 4 at the other, besides the batches on their way in.
 MOST_MOTION_KB = 12 << 10
 # The plan, the rows, the report and perhaps a cancellation; and the leader's round of the standbys.
 MOST_ONE_KEY_MESSAGES = 12

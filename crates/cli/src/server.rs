@@ -83,8 +83,10 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let (config, secrets, host, folder) = parent.enrol(process)?;
     let credentials = secrets.credentials(&config)?;
     let dir = folder.dir_of(process);
+    // Where copies queue for cores, a second thread for sockets only adds wake-ups.
+    let is_crowded = config.segments_on_machine_of(host) > std::thread::available_parallelism()?.get();
     let directory = directory_in(&folder, config)?;
-    let runtime = runtime("io", std::env::var("LL_IO").map_or(SEGMENT_IO_THREADS, |it| it.parse().unwrap())).build()?;
+    let runtime = runtime("io", if is_crowded { 1 } else { SEGMENT_IO_THREADS }).build()?;
     // On this thread, each of the copy's timers and heartbeats would wake a second thread.
     let serving = runtime.spawn(segment::run(segment::Settings { directory, credentials, segment, host, slot, dir }));
     let Err(error) = runtime.block_on(serving)?;

@@ -2,7 +2,8 @@
 //!
 //! A motion has one budget at each receiver, however many senders there are. Half is shared out as standing
 //! *allowances*, so that a small result needs no round trip. The other half is a pool: a sender whose batch
-//! exceeds what is left of its allowance asks, and is *granted* room in turn.
+//! exceeds what is left of its allowance asks, and is *granted* room in turn. A query may choose larger allowances,
+//! which add to the budget.
 //!
 //! Invariants:
 //! - Buffered and granted bytes stay within the budget, but for one batch for each sender that a merge is waiting
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use model::{Result, Site, SqlError};
 
 /// Waking a reader costs about as much as its work on a message of this size.
-const FEW_BYTES: usize = 32 << 10;
+const FEW_BYTES: usize = 96 << 10;
 
 /// From a sender to a receiver.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,7 +62,7 @@ pub enum Answer {
     HangUp,
 }
 
-/// The allowance of each stream. Both ends derive it from what every site of a query is told.
+/// The usual allowance of each stream. Both ends derive it from what every site of a query is told.
 pub fn allowance(budget: usize, senders: usize) -> usize {
     budget / 2 / senders
 }

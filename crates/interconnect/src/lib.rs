@@ -19,6 +19,7 @@ mod watchdog;
 
 pub use backoff::limit_backoff;
 pub use calls::CallError;
+pub use inbox::allowance;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams, without_large_dictionaries};
 pub use trust::Credentials;

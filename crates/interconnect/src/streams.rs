@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::Network;
-use crate::inbox::{Notice, Taken, allowance};
+use crate::inbox::{Notice, Taken};
 use crate::link::{Header, StreamId, frame};
 use crate::mailbox::{Contents, Mailbox, Outflow, Path, lost_contact};
 
@@ -52,15 +52,15 @@ impl Drop for Ends {
 }
 
 impl Network {
-    /// `routes` names every site that this one may talk to. `budget` is the bytes that each channel may buffer at
-    /// each end, and no receiver has more than `most_senders`.
+    /// `routes` names every site that this one may talk to. Each channel's receiver grants room from a pool of half
+    /// of `budget` bytes, and each of its senders may have `allowance` bytes on the way without asking.
     pub fn streams(
         self: &Arc<Self>,
         query: QueryId,
         here: Site,
         routes: Vec<(Site, Address)>,
         budget: usize,
-        most_senders: usize,
+        allowance: usize,
         memory: Account,
     ) -> Streams {
         let mailbox = self.mailboxes.get_or_make(query, here).unwrap_or_else(|| {
@@ -69,7 +69,6 @@ impl Network {
             mailbox.fail(lost_contact(Site::Coordinator));
             mailbox
         });
-        let allowance = allowance(budget, most_senders);
         let machines: HashSet<_> =
             routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
         let compression = if machines.len() > 1 { Compression::Tight } else { Compression::None };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_interconnect::{CallError, Channel, Credentials, Leg, Network, Streams};
+use ledgerline_interconnect::{CallError, Channel, Credentials, Leg, Network, Streams, allowance};
 use memory::Account;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
@@ -26,7 +26,7 @@ async fn query(segments: u16, budget: usize) -> (Vec<Site>, Vec<Streams>) {
     let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
     let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
     let open = |(&site, (network, _)): (&Site, &(Arc<Network>, _))| {
-        network.streams(id, site, routes.clone(), budget, sites.len(), Account::standalone(1 << 30))
+        network.streams(id, site, routes.clone(), budget, allowance(budget, sites.len()), Account::standalone(1 << 30))
     };
     let streams = sites.iter().zip(&peers).map(open).collect();
     (sites, streams)
@@ -104,7 +104,9 @@ async fn a_sender_whose_plan_is_late_is_not_taken_for_one_that_has_gone() {
     let peers = [peer(1).await, peer(1).await];
     let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
     let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
-    let open = |n: usize| peers[n].0.streams(id, sites[n], routes.clone(), 1 << 20, 2, Account::standalone(1 << 30));
+    let open = |n: usize| {
+        peers[n].0.streams(id, sites[n], routes.clone(), 1 << 20, allowance(1 << 20, 2), Account::standalone(1 << 30))
+    };
     let receiver = open(0).receiver(MOTION, &sites[1..]);
     let send_late = async {
         // Longer than a sender that has gone is waited for.

@@ -227,7 +227,7 @@ impl ClusterConfig {
         if self.threads_per_segment == Some(0) {
             return Err(invalid("threads_per_segment must be at least 1"));
         }
-        if self.scrub_rate() == ByteSize(0) {
+        if self.scrub_rate == Some(ByteSize(0)) {
             return Err(invalid("scrub_rate must be more than 0"));
         }
         if self.backfill_rate == ByteSize(0) {
@@ -420,13 +420,29 @@ impl ClusterConfig {
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among
     /// the primaries of all the hosts that it plays, twice over, so that one with a hot key can use its neighbours'.
     pub fn worker_threads(&self, host: HostId, cores: usize) -> usize {
-        let hosts_here = self.hosts.iter().filter(|other| other.address == self.host(host).address).count();
-        self.threads_per_segment.unwrap_or((2 * cores / (hosts_here * usize::from(self.segments_per_host))).max(2))
+        self.threads_per_segment.unwrap_or((2 * cores / self.segments_on_machine_of(host)).max(2))
     }
 
-    /// How much each copy's scrub reads in a second. The default covers 417 GB in 22 hours.
-    pub fn scrub_rate(&self) -> ByteSize {
-        self.scrub_rate.unwrap_or(ByteSize(5 << 20))
+    /// How many primaries normally share a machine with this host's, including those.
+    pub fn segments_on_machine_of(&self, host: HostId) -> usize {
+        self.hosts_on_machine_of(host) * usize::from(self.segments_per_host)
+    }
+
+    /// How much the scrub of each copy on `host` reads in a second. The default covers 417 GB in 22 hours. It is less
+    /// if so many hosts share a machine that their scrubs would together take much of its disk.
+    pub fn scrub_rate(&self, host: HostId) -> ByteSize {
+        const FOR_A_COPY: usize = 5 << 20;
+        const FOR_SEVERAL_HOSTS: usize = 80 << 20;
+        let copies = 2 * usize::from(self.segments_per_host);
+        let share = match self.hosts_on_machine_of(host) {
+            1 => FOR_A_COPY,
+            hosts => FOR_A_COPY.min(FOR_SEVERAL_HOSTS / (hosts * copies)),
+        };
+        self.scrub_rate.unwrap_or(ByteSize(share as u64))
+    }
+
+    fn hosts_on_machine_of(&self, host: HostId) -> usize {
+        self.hosts.iter().filter(|other| other.address == self.host(host).address).count()
     }
 
     /// The sum of the caps on a host: its own process, its primaries and mirrors, one tail, and any coordinator.

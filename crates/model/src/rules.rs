@@ -247,6 +247,8 @@ pub enum Rule {
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
     MotionCollectors,
+    /// Lets the senders of a large cluster's motions send three times as much without asking for room.
+    LargeMotionAllowances,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.

@@ -75,7 +75,7 @@ impl Server {
             stalls,
             load_folder,
             backfill_rate: config.backfill_rate,
-            scrub_rate: config.scrub_rate(),
+            scrub_rate: config.scrub_rate(place.host),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),
             untidy,

@@ -480,6 +480,11 @@ SET ledgerline.grid_width = 2;
 -- does not fire: motion_collectors
 SELECT count(*) FROM fact;
 SET ledgerline.grid_width = 2;
+-- fires: large_motion_allowances
+SELECT count(DISTINCT k) FROM fact;
+-- does not fire: large_motion_allowances
+SELECT count(DISTINCT k) FROM fact;
+SET ledgerline.grid_width = 2;
 -- fires: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers

@@ -49,6 +49,11 @@ impl Scatter {
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
+        self.push_narrow(&batch.clone().into(), targets)
+    }
+
+    /// The same for rows that are only passing through. Their integers are never widened.
+    pub fn push_narrow(&mut self, batch: &NarrowBatch, targets: &[u16]) -> Result<()> {
         debug_assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
         // A counting sort. Each target's count becomes its start, and moves on to its end as its rows are placed.
         let mut ends = vec![0u32; self.ways];
@@ -61,8 +66,12 @@ impl Scatter {
             *place += 1;
         }
         let order = UInt32Array::from(order);
-        let columns =
-            batch.columns().iter().enumerate().map(|(position, column)| self.gather(position, column, &order));
+        let columns = batch.columns().iter().enumerate().map(|(position, column)| {
+            match self.narrows.then(|| column.reorder(&order)).flatten() {
+                Some(reordered) => Ok(reordered),
+                None => self.gather(position, &column.widen(0..batch.rows())?, &order),
+            }
+        });
         let batch = NarrowBatch::new(columns.collect::<Result<_>>()?, batch.rows());
         self.bytes += batch.held_bytes() + batch.dictionary_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });

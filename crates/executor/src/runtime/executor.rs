@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use expr::{Context, Interest, Sleep};
 use interconnect::Network;
 use memory::Broker;
-use model::{Result, Site};
+use model::{Result, Rule, Site};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
-use crate::runtime::memory_need::PLAN_COPIES;
+use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::phases;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
@@ -75,17 +75,21 @@ impl Executor {
         // The job may arrive before the heartbeat that tells of a raise, and may use functions of the new version.
         model::version::activate(context.rules.version())?;
         let rules = context.rules.unfired();
-        let most_senders = plan.grid.most_senders();
+        let loading = phases::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
+        let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
+        if plan.grid.has_relays() && loading.is_empty() && rules.try_fire(Rule::LargeMotionAllowances) {
+            allowance *= LARGE_ALLOWANCE_FACTOR;
+        }
         let local = SiteContext {
             here,
             grid: plan.grid,
             context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), rules, ..context }),
             sleep,
             tuning,
-            loading: phases::loading(&plan.root),
+            loading,
             unhurried_motions: phases::unhurried_motions(&plan.root),
-            streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
+            streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
             memory,
             tables,

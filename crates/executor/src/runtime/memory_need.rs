@@ -20,6 +20,9 @@ pub struct MemoryNeed {
 
 /// The plan as it arrives, as a tree, and as what its operators compile from it.
 pub const PLAN_COPIES: usize = 4;
+/// In a cluster with relays, allowances are so many times the usual. A receiver's part of a full buffer then fits in
+/// its allowance, and goes in one message instead of three.
+pub const LARGE_ALLOWANCE_FACTOR: usize = 3;
 /// Batches in flight.
 const QUERY_BYTES: usize = 256 << 10;
 /// The least that is counted for any operator that holds rows.
@@ -39,7 +42,9 @@ const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
 
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
-    let sizer = Sizer { grid: plan.grid, motion_bytes: tuning.motion_buffer_bytes };
+    let has_large_allowances = plan.grid.has_relays() && phases::loading(&plan.root).is_empty();
+    let allowances = tuning.motion_buffer_bytes / 2 * if has_large_allowances { LARGE_ALLOWANCE_FACTOR } else { 1 };
+    let sizer = Sizer { grid: plan.grid, leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances };
     let mut waiting = MemoryNeed::default();
     let mut peak = MemoryNeed::default();
     for phase in phases::of_plan(&plan.root) {
@@ -72,7 +77,8 @@ impl MemoryNeed {
 
 struct Sizer {
     grid: Grid,
-    motion_bytes: usize,
+    /// What one leg of a motion holds: a sender's buffer, and a receiver's pool and allowances.
+    leg_bytes: usize,
 }
 
 impl Sizer {
@@ -125,11 +131,11 @@ impl Sizer {
             }
             Operator::Motion(motion) => {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
-                own = at_most(legs * 2 * self.motion_bytes);
+                own = at_most(legs * self.leg_bytes);
                 if legs == 2 && motion.senders == Gang::All && gang == Gang::All {
                     // Any segment may be a collector, and hold the rows of its whole row of the grid.
                     let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(self.grid.width().into());
-                    own = own.with(MemoryNeed::exactly(collected.min(2 * self.motion_bytes)), usize::max);
+                    own = own.with(MemoryNeed::exactly(collected.min(self.leg_bytes)), usize::max);
                 }
                 below = motion.senders;
             }

@@ -107,6 +107,19 @@ impl Distances {
         Some(Self { span, bytes })
     }
 
+    fn reorder(&self, order: &[u32]) -> Self {
+        if self.span.width == 0 {
+            return self.clone();
+        }
+        with_unsigned!(self.span.width, U => {
+            let distances = look_up(self.bytes.as_chunks().0, order, U::from_le_bytes);
+            // A packed column has only its width for a limit. Joining runs by that would double their width.
+            let greatest = distances.iter().fold(0, |greatest: U, &distance| greatest.max(distance));
+            let limit = if self.span.width == Span::WHOLE.width { Span::WHOLE.limit } else { greatest as u64 };
+            Self { span: Span { limit, ..self.span }, bytes: distances.into() }
+        })
+    }
+
     fn join(runs: &[(&Narrow, Range<usize>)], rows: usize) -> Option<Self> {
         let spans = runs.iter().map(|(column, _)| column.distances.span);
         let least = spans.clone().map(|span| span.base).min()?;
@@ -194,6 +207,19 @@ impl NarrowColumn {
         }))
     }
 
+    /// Does what [`Self::gather`] does, without widening. Returns `None` unless these are narrow integers.
+    pub fn reorder(&self, order: &UInt32Array) -> Option<Self> {
+        let Form::Narrow(Narrow { meaning: meaning @ Meaning::Integers(_), nulls, distances }) = &self.0 else {
+            return None;
+        };
+        let distances = distances.reorder(order.values());
+        Some(Self(Form::Narrow(Narrow {
+            meaning: meaning.clone(),
+            nulls: take_nulls(nulls.as_ref(), order),
+            distances,
+        })))
+    }
+
     fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<Self> {
         let narrow = runs.iter().map(|(column, run)| match &column.0 {
             Form::Narrow(narrow) => Some((narrow, run.clone())),
@@ -213,7 +239,7 @@ impl NarrowColumn {
         concat(&widened.collect::<Result<Vec<_>>>()?).map(Self::from)
     }
 
-    pub(super) fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
+    pub fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
         let Narrow { meaning, nulls, distances } = match &self.0 {
             Form::Narrow(narrow) => narrow,
             Form::Array(array) if run.len() == array.len() => return Ok(array.clone()),
@@ -288,6 +314,15 @@ impl NarrowBatch {
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    pub fn columns(&self) -> &[NarrowColumn] {
+        &self.columns
+    }
+
+    /// Removes the last column, and returns its values.
+    pub fn pop_column(&mut self) -> Result<ArrayRef> {
+        self.columns.pop().ok_or_else(malformed)?.widen(0..self.rows)
     }
 
     /// Adds a last column, which must have a value for each row.

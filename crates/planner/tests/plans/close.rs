@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 use ledgerline_planner::Options;
 use model::Rule;
+use plan::physical::{Motion, Operator, Routing};
 
-use crate::freight::freight;
+use crate::freight::{KESTREL, SCATTERED, freight, grown_freight};
 
 fn kestrel() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/workloads/kestrel")
@@ -50,6 +51,27 @@ fn loading_and_correcting_have_these_plans() {
     let freight = freight();
     let plans = writes().iter().map(|sql| freight.explain(sql)).join("\n\n");
     insta::assert_snapshot!(plans);
+}
+
+#[test]
+fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_broadcast_than_it_would_have_moved() {
+    for schema in [KESTREL, SCATTERED] {
+        let freight = grown_freight(schema, 200.0).with(|it| it.segments = 192);
+        for (name, sql) in queries() {
+            freight.plan(&sql).unwrap().plan.root.visit(&mut |node| {
+                let (Operator::Join(_), [probe, build]) = (&node.operator, &node.inputs[..]) else { return };
+                for (side, other) in [(probe, build), (build, probe)] {
+                    if let Operator::Motion(Motion {
+                        routing: Routing::Broadcast | Routing::CappedBroadcast { .. },
+                        ..
+                    }) = side.operator
+                    {
+                        assert!(side.estimated_rows <= other.estimated_rows, "{name}: {}", freight.explain(&sql));
+                    }
+                }
+            });
+        }
+    }
 }
 
 /// The planner validates each plan.

@@ -19,14 +19,24 @@ pub struct Freight {
     pub feedback: Feedback,
 }
 
+pub const KESTREL: &str = include_str!("../../../../bench/workloads/kestrel/schema.sql");
+pub const SCATTERED: &str = include_str!("../../../../bench/workloads/scattered/schema.sql");
+/// A table or a key's domain of this size or more grows with the events.
+const LEAST_GROWING: f64 = 100e3;
+
 pub fn freight() -> Freight {
+    grown_freight(KESTREL, 1.0)
+}
+
+/// With so many times 100 million events, and with as many times the shippers and consignees.
+pub fn grown_freight(schema: &str, growth: f64) -> Freight {
     let mut catalog = InMemory::new();
-    catalog.define(include_str!("../../../../bench/workloads/kestrel/schema.sql")).unwrap();
+    catalog.define(schema).unwrap();
     catalog.define("CREATE TABLE note (shipment_id bigint, body text) DISTRIBUTED RANDOMLY").unwrap();
     let statistics = catalog.catalog.tables().map(|table| {
         let (name, rows) = (table.name.name.as_str(), rows(&table.name.name));
-        let columns = table.columns.iter().map(|it| (it.number, column(name, rows, &it.name, it.ty)));
-        (table.id, Arc::new(TableStatistics { rows, columns: columns.collect() }))
+        let columns = table.columns.iter().map(|it| (it.number, column(name, rows, &it.name, it.ty, growth)));
+        (table.id, Arc::new(TableStatistics { rows: grown(rows, growth), columns: columns.collect() }))
     });
     Freight {
         statistics: statistics.collect(),
@@ -93,7 +103,11 @@ fn rows(table: &str) -> f64 {
     }
 }
 
-fn column(table: &str, rows: f64, name: &str, ty: Type) -> ColumnStatistics {
+fn grown(count: f64, growth: f64) -> f64 {
+    if count >= LEAST_GROWING { count * growth } else { count }
+}
+
+fn column(table: &str, rows: f64, name: &str, ty: Type, growth: f64) -> ColumnStatistics {
     let is_fact = rows >= 8e6;
     let (distinct, low, high): (f64, i128, i128) = match name {
         "day" => (840.0, FIRST_DAY, FIRST_DAY + 839),
@@ -122,7 +136,7 @@ fn column(table: &str, rows: f64, name: &str, ty: Type) -> ColumnStatistics {
                 "shipment_id" | "invoice_id" => 10e6,
                 _ => rows,
             };
-            (distinct.min(rows), 1, distinct as i128)
+            (grown(distinct.min(rows), growth), 1, grown(distinct, growth) as i128)
         }
     };
     let is_number = ty.is_exact_number() || ty == Type::Date;

@@ -13,14 +13,15 @@
 
 use std::sync::Arc;
 
-use interconnect::{Leg, MotionSender};
+use futures::StreamExt;
+use interconnect::{Leg, MotionReceiver, MotionSender};
 use memory::packing::NarrowBatch;
 use model::{Result, Rule, Site};
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::physical::{Gang, Motion, Node, Routing};
 
-use crate::stream::{self, Rows};
+use super::receive::Messages;
 use crate::worker::site::SiteContext;
 
 /// If each sender is expected to have more rows than this, none is likely to hand over, and asking would be a waste.
@@ -47,7 +48,11 @@ impl Collectors {
         let may_wait = local.unhurried_motions.contains(&node.id) && !local.loading.contains(&node.id);
         let may_be_small = node.inputs[0].estimated_rows <= MOST_EXPECTED_ROWS * f64::from(grid.segments());
         let is_used = grid.has_relays() && is_all_to_all && may_wait && may_be_small;
-        (is_used && local.context.rules.try_fire(Rule::MotionCollectors)).then_some(Self { grid, leg, turn: motion.id.0 })
+        (is_used && local.context.rules.try_fire(Rule::MotionCollectors)).then_some(Self {
+            grid,
+            leg,
+            turn: motion.id.0,
+        })
     }
 
     /// The senders whose streams a receiver waits for from the start.
@@ -79,21 +84,24 @@ impl Collectors {
 
     /// Returns the rows that are handed over to this site, if it has members. Before those rows end, the receivers of
     /// `onward` are told who else to wait for. A member sends to the same `stops` as its collector, and is one of them.
-    pub fn collect(self, local: &SiteContext, motion: &Motion, stops: &[Site], onward: Arc<MotionSender>) -> Option<Rows> {
+    pub fn collect(
+        self,
+        local: &SiteContext,
+        motion: &Motion,
+        stops: &[Site],
+        onward: Arc<MotionSender>,
+    ) -> Option<Messages> {
         let is_member = |stop: &Site| *stop != local.here && self.collector_of(*stop) == local.here;
         let members: Vec<_> = stops.iter().copied().filter(is_member).collect();
         if members.is_empty() {
             return None;
         }
         let receiver = local.streams.receiver((motion.id, self.handover_leg()), &members).unhurried();
-        Some(stream::generate(|output| async move {
-            while let Some(message) = receiver.next_narrow().await? {
-                for batch in message.into_batches() {
-                    output.emit(batch?).await;
-                }
-            }
-            onward.announce(receiver.bypassed_by()?).await
-        }))
+        let next = async |(receiver, onward): (MotionReceiver, Arc<MotionSender>)| match receiver.next_narrow().await? {
+            Some(rows) => Ok(Some((rows, (receiver, onward)))),
+            None => onward.announce(receiver.bypassed_by()?).await.map(|()| None),
+        };
+        Some(futures::stream::try_unfold((receiver, onward), next).boxed())
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use interconnect::Leg;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use interconnect::{Leg, MotionReceiver};
+use memory::packing::NarrowBatch;
 use model::{Result, Rule, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
@@ -10,9 +13,13 @@ use super::collector::Collectors;
 use super::in_step::InStep;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
+use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
+
+/// Rows in the form in which they travel.
+pub type Messages = BoxStream<'static, Result<NarrowBatch>>;
 
 /// The rows that the motion `node` brings to this site, which is one of `receivers`.
 pub fn receive(
@@ -40,8 +47,7 @@ pub fn listen(
     senders: &[Site],
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let collectors = Collectors::of(local, node, motion, leg).map(|collectors| collectors.among(senders));
-    let receiver = local.streams.receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
+    let receiver = open(local, node, motion, leg, senders);
     if let Routing::Gather { merge } = &motion.routing
         && is_merged(motion)
     {
@@ -70,24 +76,41 @@ pub fn listen(
             Ok(())
         })]);
     }
-    let is_unhurried = senders.len() > 1
-        && local.unhurried_motions.contains(&node.id)
-        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
-    let receiver = Arc::new(if is_unhurried { receiver.unhurried() } else { receiver });
-    let worker = |_| {
-        let receiver = receiver.clone();
-        stream::generate(|output| async move {
-            while let Some(message) = receiver.next_narrow().await? {
-                for batch in message.into_batches() {
-                    output.emit(batch?).await;
-                }
-            }
-            Ok(())
-        })
-    };
+    let receiver = Arc::new(receiver);
+    let worker = |_| widen(messages_of(receiver.clone()));
     // A gather from one site keeps whatever order its rows have.
     let keeps_order = senders.len() == 1 && matches!(motion.routing, Routing::Gather { .. });
     Ok((0..if keeps_order { 1 } else { workers }).map(worker).collect())
+}
+
+/// The first leg's rows as they were sent, for a relay that only sorts them anew.
+pub fn listen_narrow(local: &SiteContext, node: &Node, motion: &Motion, senders: &[Site]) -> Result<Messages> {
+    if local.loading.contains(&node.id) {
+        let rows = listen(local, node, motion, Leg::First, senders, 1)?.remove(0);
+        return Ok(coalesce(rows).map_ok(NarrowBatch::from).boxed());
+    }
+    Ok(messages_of(Arc::new(open(local, node, motion, Leg::First, senders))))
+}
+
+fn open(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg, senders: &[Site]) -> MotionReceiver {
+    let collectors = Collectors::of(local, node, motion, leg).map(|collectors| collectors.among(senders));
+    let receiver = local.streams.receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
+    let is_read_by_sender = is_merged(motion) || local.loading.contains(&node.id);
+    let is_unhurried = senders.len() > 1
+        && !is_read_by_sender
+        && local.unhurried_motions.contains(&node.id)
+        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
+    if is_unhurried { receiver.unhurried() } else { receiver }
+}
+
+pub fn messages_of(receiver: Arc<MotionReceiver>) -> Messages {
+    let next = async |receiver: Arc<MotionReceiver>| Ok(receiver.next_narrow().await?.map(|rows| (rows, receiver)));
+    futures::stream::try_unfold(receiver, next).boxed()
+}
+
+/// Cuts messages into batches, and widens each just before it is used.
+pub fn widen(messages: Messages) -> Rows {
+    messages.map_ok(|message| futures::stream::iter(message.into_batches())).try_flatten().boxed()
 }
 
 /// A merge needs its keys, so it is sent all of its input's columns. Any other motion is sent only its own.

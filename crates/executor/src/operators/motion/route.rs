@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
 use expr::{ColumnId, Context, Evaluator};
+use memory::packing::NarrowBatch;
 use model::distribution::{hash_rows, segments_of};
 use model::{Batch, Result, SqlError, Type};
 use plan::Grid;
@@ -23,9 +24,6 @@ pub enum Router {
     /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
     /// as an extra column, so that the relay need not hash the keys again.
     ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
-    /// Forwards each row to one of `receivers` stops, as named by its last column. `ToRelay` appended that column, or the
-    /// sender that handed the row to this collector.
-    FromRelay { receivers: u16 },
 }
 
 /// Computes each row's target segment. A target equal to the number of segments means all segments.
@@ -76,14 +74,15 @@ impl Router {
                 columns.push(Arc::new(Int16Array::from_iter_values(rows)));
                 Ok((Batch::new(columns, batch.rows()), stops))
             }
-            Router::FromRelay { receivers } => {
-                let (rows, own) = batch.columns().split_last().expect("a relayed row says where it is going");
-                let stop = |row: &i16| if *row == EVERY_ROW { *receivers } else { *row as u16 };
-                let stops = rows.as_primitive::<Int16Type>().values().iter().map(stop).collect();
-                Ok((Batch::new(own.to_vec(), batch.rows()), stops))
-            }
         }
     }
+}
+
+/// Removes the last column of rows that are being forwarded, and returns the stops that it names among `receivers`.
+/// [`Router::ToRelay`] appended that column, or else the sender that handed the rows to a collector did.
+pub fn take_stops(rows: &mut NarrowBatch, receivers: u16) -> Result<Vec<u16>> {
+    let stop = |row: &i16| if *row == EVERY_ROW { receivers } else { *row as u16 };
+    Ok(rows.pop_column()?.as_primitive::<Int16Type>().values().iter().map(stop).collect())
 }
 
 /// Whether rows of one batch may go different ways.

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionSender, without_large_dictionaries};
 use memory::Reservation;
@@ -17,8 +17,8 @@ use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
 use super::collector::{Collectors, Handover};
-use super::receive::{is_merged, listen};
-use super::route::{Destination, Router, is_by_row};
+use super::receive::{Messages, is_merged, listen, listen_narrow, widen};
+use super::route::{Destination, Router, is_by_row, take_stops};
 use crate::operators::rowwise;
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
@@ -51,7 +51,6 @@ struct Outlet {
     receivers: u16,
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
-    payload: Payload,
     is_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
@@ -69,11 +68,14 @@ struct Outlet {
     meter: Arc<Meter>,
 }
 
+/// What one worker sends.
 enum Payload {
     /// The router chooses a receiver for each row.
-    Rows(Router),
+    Rows(Arc<Router>, Rows),
+    /// Rows whose last column names their receiver.
+    Forwarded(Messages),
     /// Whole batches.
-    Batches,
+    Batches(Rows),
 }
 
 /// One worker's rows that wait to be sent, sorted by their stops.
@@ -90,29 +92,26 @@ pub async fn send(
     node: &Node,
     motion: &Motion,
     receivers: Gang,
-    mut workers: Vec<Rows>,
+    workers: Vec<Rows>,
 ) -> Result<()> {
     let grid = local.grid;
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
-    let meter = local.meter(node);
-    let payload = match Destination::new(
-        &motion.routing,
-        &available,
-        &local.context,
-        number(local.here),
-        grid.segments(),
-        meter,
-    )? {
-        Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
-        Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
-        None => {
-            workers = rowwise::select(workers, &sent);
-            Payload::Batches
+    let home = number(local.here);
+    let destination =
+        Destination::new(&motion.routing, &available, &local.context, home, grid.segments(), local.meter(node))?;
+    let workers = match destination {
+        Some(destination) => {
+            let router = Arc::new(match grid.has_relays() {
+                true => Router::ToRelay { destination, sent, grid },
+                false => Router::Direct { destination, sent },
+            });
+            workers.into_iter().map(|rows| Payload::Rows(router.clone(), rows)).collect()
         }
+        None => rowwise::select(workers, &sent).into_iter().map(Payload::Batches).collect(),
     };
     let stops = grid.peers(motion.senders, receivers, local.here).sends_to;
-    send_leg(local, node, motion, (Leg::First, &stops), payload, workers).await
+    send_leg(local, node, motion, (Leg::First, &stops), workers).await
 }
 
 /// Passes on the rows of the senders for which this site is a relay, if there are any.
@@ -121,13 +120,12 @@ pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers:
     if relays_from.is_empty() {
         return Ok(());
     }
-    let payload = match is_by_row(&motion.routing) {
-        true => Payload::Rows(Router::FromRelay { receivers: relays_to.len() as u16 }),
-        false => Payload::Batches,
-    };
     // One worker has the whole buffer, and so makes the largest messages.
-    let rows = listen(local, node, motion, Leg::First, &relays_from, 1)?;
-    send_leg(local, node, motion, (Leg::Second, &relays_to), payload, rows).await
+    let worker = match is_by_row(&motion.routing) {
+        true => Payload::Forwarded(listen_narrow(local, node, motion, &relays_from)?),
+        false => Payload::Batches(listen(local, node, motion, Leg::First, &relays_from, 1)?.remove(0)),
+    };
+    send_leg(local, node, motion, (Leg::Second, &relays_to), vec![worker]).await
 }
 
 fn number(site: Site) -> u16 {
@@ -139,8 +137,7 @@ async fn send_leg(
     node: &Node,
     motion: &Motion,
     (leg, stops): (Leg, &[Site]),
-    payload: Payload,
-    workers: Vec<Rows>,
+    workers: Vec<Payload>,
 ) -> Result<()> {
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
     // Each leg mixes them anew.
@@ -155,10 +152,7 @@ async fn send_leg(
         handover: collectors.and_then(|collectors| collectors.handover(local, motion, workers.len())),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
-        narrows: matches!(payload, Payload::Rows(_))
-            && !is_loading
-            && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
-        payload,
+        narrows: is_by_row(&motion.routing) && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::RoundRobin) {
@@ -174,14 +168,21 @@ async fn send_leg(
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
     });
-    let start = |rows: Rows| {
+    let start = |payload| {
         let outlet = outlet.clone();
         // The first worker goes on to the rows that were handed over. No other can end a stream while it is at work.
-        let collected = collected.take();
+        let collected = collected.take().unwrap_or_else(|| stream::empty().boxed());
         local.tasks.spawn(async move {
-            match &outlet.payload {
-                Payload::Rows(router) => outlet.send_by_row(router, rows, collected).await?,
-                Payload::Batches => outlet.send_by_batch(rows.chain(stream::iter(collected).flatten()).boxed()).await?,
+            match payload {
+                Payload::Rows(router, rows) => {
+                    let mut buffer = outlet.row_buffer();
+                    outlet.route(&router, rows, &mut buffer).await?;
+                    outlet.forward(collected, buffer).await?;
+                }
+                Payload::Forwarded(messages) => {
+                    outlet.forward(messages.chain(collected).boxed(), outlet.row_buffer()).await?
+                }
+                Payload::Batches(rows) => outlet.send_by_batch(rows.chain(widen(collected)).boxed()).await?,
             }
             outlet.at_work.fetch_sub(1, SeqCst);
             Ok(())
@@ -223,7 +224,7 @@ impl Outlet {
         &self.sender
     }
 
-    async fn next(&self, rows: &mut Rows) -> Result<Option<Batch>> {
+    async fn next<T>(&self, rows: &mut BoxStream<'static, Result<T>>) -> Result<Option<T>> {
         if self.may_stop && !self.sender.is_wanted() { Ok(None) } else { rows.try_next().await }
     }
 
@@ -232,15 +233,32 @@ impl Outlet {
         self.at_work.load(SeqCst) == 1
     }
 
-    async fn send_by_row(&self, router: &Router, rows: Rows, collected: Option<Rows>) -> Result<()> {
-        let mut buffer = RowBuffer {
+    fn row_buffer(&self) -> RowBuffer {
+        RowBuffer {
             rows: Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows),
             held: self.meter.memory.reservation(),
             borrowed: self.meter.memory.reservation(),
-        };
-        self.route(router, rows, &mut buffer).await?;
-        if let Some(collected) = collected {
-            self.route(&Router::FromRelay { receivers: self.receivers }, collected, &mut buffer).await?;
+        }
+    }
+
+    /// Adds all of `rows` to the buffer, and sends it whenever it is full.
+    async fn route(&self, router: &Router, rows: Rows, buffer: &mut RowBuffer) -> Result<()> {
+        let mut rows = coalesce(rows);
+        while let Some(batch) = self.next(&mut rows).await? {
+            self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.rows.push(&batch, &stops)))?;
+            self.flush_if_full(buffer).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds other sites' rows to the buffer in the same way, and then sends or hands over what is left in it.
+    async fn forward(&self, mut messages: Messages, mut buffer: RowBuffer) -> Result<()> {
+        while let Some(mut rows) = self.next(&mut messages).await? {
+            self.meter.time(|| {
+                take_stops(&mut rows, self.receivers).and_then(|stops| buffer.rows.push_narrow(&rows, &stops))
+            })?;
+            drop(rows);
+            self.flush_if_full(&mut buffer).await?;
         }
         let is_last = self.is_alone();
         match &self.handover {
@@ -252,17 +270,11 @@ impl Outlet {
         }
     }
 
-    /// Adds all of `rows` to the buffer, and sends it whenever it is full.
-    async fn route(&self, router: &Router, rows: Rows, buffer: &mut RowBuffer) -> Result<()> {
-        let RowBuffer { rows: buffer, held, borrowed } = buffer;
-        let mut rows = coalesce(rows);
-        while let Some(batch) = self.next(&mut rows).await? {
-            self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
-            grow(held, buffer.bytes().saturating_sub(borrowed.size()))?;
-            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(borrowed) {
-                self.flush(buffer, false).await?;
-                *borrowed = self.meter.memory.reservation();
-            }
+    async fn flush_if_full(&self, RowBuffer { rows, held, borrowed }: &mut RowBuffer) -> Result<()> {
+        grow(held, rows.bytes().saturating_sub(borrowed.size()))?;
+        if rows.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(borrowed) {
+            self.flush(rows, false).await?;
+            *borrowed = self.meter.memory.reservation();
         }
         Ok(())
     }
