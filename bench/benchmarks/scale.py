@@ -30,7 +30,7 @@ from workloads.closebench import Query
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 IDLE_SECONDS = 4
 COMMITS = 30
-HEADING = f"{'':28}{'an hour':>9}{'user ms':>9}{'kernel':>8}{'leader':>8}{'MB':>8}{'messages':>10}{'switches':>10}{'busy':>6}"
+HEADING = f"{'an hour':>9}{'user ms':>9}{'kernel':>8}{'leader':>8}{'MB':>8}{'messages':>10}{'switches':>10}{'busy':>6}"
 
 
 def counters(cluster):
@@ -48,12 +48,14 @@ def counters(cluster):
     return counts
 
 
-def spent_since(before, cluster):
-    return {name: count - before[name] for name, count in counters(cluster).items()}
+def spent_since(before, cluster, leader_idling=0):
+    """The leader's time is given less `leader_idling` for each second. The other figures include what idling costs."""
+    spent = {name: count - before[name] for name, count in counters(cluster).items()}
+    return spent | {"leader": spent["leader"] - leader_idling * spent["seconds"]}
 
 
 def print_row(label, spent, count):
-    """Prints the cost of one of `count` things that were done in `spent`. It includes what idling costs meanwhile."""
+    """Prints the cost of one of `count` things that were done in `spent`."""
     each = {name: total / count for name, total in spent.items()}
     busy = (spent["user"] + spent["kernel"]) / spent["seconds"] / len(os.sched_getaffinity(0))
     print(
@@ -74,6 +76,7 @@ class Size:
         self.rates = []
         self.answers = []
         self.caps_held = True
+        self.leader_idling = 0
 
     def run(self, scratch):
         is_loaded = self.args.dir.exists()
@@ -86,7 +89,12 @@ class Size:
             record = scratch / "record.jsonl"
             # Segments connect to each other, and read their files' footers, when they first need to.
             self.close(cluster, record, "--each-once", "--decks", "1", "--read-only")
-            print(f"{self.hosts} hosts{HEADING[len(f'{self.hosts} hosts') :]}")
+            print(f"{f'{self.hosts} hosts':28}{HEADING}")
+            before = counters(cluster)
+            time.sleep(IDLE_SECONDS)
+            idle = spent_since(before, cluster)
+            self.leader_idling = idle["leader"] / idle["seconds"]
+            print_row("a host's idle second", idle, idle["seconds"] * self.hosts)
             spent, queries = self.close(cluster, record, "--decks", self.args.decks)
             print_row("a query of the close", spent, queries)
             self.rates.append(queries * 3600 / spent["seconds"])
@@ -94,16 +102,13 @@ class Size:
             if self.args.each:
                 self.each_query(cluster, record)
             self.commits(cluster)
-            before = counters(cluster)
-            time.sleep(IDLE_SECONDS)
-            print_row("a host's idle second", spent_since(before, cluster), IDLE_SECONDS * self.hosts)
             self.caps_held &= cluster.check_processes()
 
     def close(self, cluster, record, *options):
         """Returns what a run cost, and how many queries it answered."""
         before = counters(cluster)
         subprocess.run([*self.closebench, *options, "--dsn", cluster.dsn, "--record", record, "run"], check=True)
-        spent = spent_since(before, cluster)
+        spent = spent_since(before, cluster, self.leader_idling)
         answers = [answer for answer in map(json.loads, record.open()) if "sql" in answer]
         for answer in answers:
             if "error" in answer:
@@ -124,7 +129,7 @@ class Size:
                 before = counters(cluster)
                 for _ in range(COMMITS):
                     connection.execute(f"UPDATE everywhere SET round = round + 1 WHERE {condition}")
-                print_row(label, spent_since(before, cluster), COMMITS)
+                print_row(label, spent_since(before, cluster, self.leader_idling), COMMITS)
             connection.execute("DROP TABLE everywhere")
 
     def answers_are_right(self, scratch):
