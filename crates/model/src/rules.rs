@@ -245,6 +245,10 @@ pub enum Rule {
     NarrowMotionBuffers,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
+    /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
+    MotionCollectors,
+    /// Lets the senders of a large cluster's motions send three times as much without asking for room.
+    LargeMotionAllowances,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.
