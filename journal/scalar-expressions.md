@@ -26,7 +26,8 @@ of two runs. The VM drifts by up to 30% between runs, and a query that does noth
 All answers agreed. Both builds were incremental, which inlines less across crates, so what `#[inline]` gained here may overstate its gain in a release.
 `to_date` was not changed, and yet measured 150 before and 199 after; other runs of either build gave 148 to 260.
 
-CLOSE
+The close, at 10 million rows and 40 clients, gave 939, 895, 792, 832, 845 and 687 thousand correct queries an hour before, and 909, 830, 781, 878, 796 and 821
+after, in interleaved runs. The means are 832 and 836. A change of a few percent would not show through that noise.
 
 ## Groups in regular expressions
 
