@@ -2,7 +2,8 @@
 //!
 //! A motion has one budget at each receiver, however many senders there are. Half is shared out as standing
 //! *allowances*, so that a small result needs no round trip. The other half is a pool: a sender whose batch
-//! exceeds what is left of its allowance asks, and is *granted* room in turn.
+//! exceeds what is left of its allowance asks, and is *granted* room in turn. A query may choose larger allowances,
+//! which add to the budget.
 //!
 //! Invariants:
 //! - Buffered and granted bytes stay within the budget, but for one batch for each sender that a merge is waiting
@@ -14,10 +15,10 @@ use std::collections::{BTreeMap, VecDeque};
 use model::{Result, Site, SqlError};
 
 /// Waking a reader costs about as much as its work on a message of this size.
-const FEW_BYTES: usize = 32 << 10;
+const FEW_BYTES: usize = 96 << 10;
 
 /// From a sender to a receiver.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Notice {
     Rows {
         rows: u64,
@@ -34,11 +35,19 @@ pub enum Notice {
     End {
         rows: u64,
     },
+    /// Ends the stream as `End` does, and says that the sender has other rows, which it sends on by itself.
+    Bypassed {
+        rows: u64,
+    },
+    /// Names more senders, whose streams must end too.
+    Expect {
+        senders: Vec<Site>,
+    },
 }
 
 impl Notice {
-    pub fn is_last(self) -> bool {
-        matches!(self, Notice::End { .. } | Notice::Rows { total: Some(_), .. })
+    pub fn is_last(&self) -> bool {
+        matches!(self, Notice::End { .. } | Notice::Bypassed { .. } | Notice::Rows { total: Some(_), .. })
     }
 }
 
@@ -53,7 +62,7 @@ pub enum Answer {
     HangUp,
 }
 
-/// The allowance of each stream. Both ends derive it from what every site of a query is told.
+/// The usual allowance of each stream. Both ends derive it from what every site of a query is told.
 pub fn allowance(budget: usize, senders: usize) -> usize {
     budget / 2 / senders
 }
@@ -95,6 +104,8 @@ pub struct Inbox<T> {
     is_read_by_sender: bool,
     /// Whether the reader would sooner sleep until the last stream ends than be woken for a few rows.
     pub is_unhurried: bool,
+    /// The senders whose streams ended with [`Notice::Bypassed`].
+    pub bypassed_by: Vec<Site>,
     /// What the driver must now send.
     pub answers: Vec<(Site, Answer)>,
 }
@@ -119,6 +130,7 @@ impl<T> Default for Inbox<T> {
             hung_up,
             is_read_by_sender,
             is_unhurried: false,
+            bypassed_by: Vec::new(),
             answers,
         }
     }
@@ -127,10 +139,14 @@ impl<T> Default for Inbox<T> {
 impl<T> Inbox<T> {
     pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize) {
         self.terms = Some(Terms { pool: budget / 2, allowance });
+        self.expect(senders);
+        self.grant_in_turn();
+    }
+
+    fn expect(&mut self, senders: &[Site]) {
         for &sender in senders {
             self.streams.entry(sender).or_default();
         }
-        self.grant_in_turn();
     }
 
     pub fn receive(&mut self, from: Site, notice: Notice, contents: T) -> Result<()> {
@@ -151,6 +167,11 @@ impl<T> Inbox<T> {
             }
             Notice::Want { bytes } => self.wants.push_back((from, bytes)),
             Notice::End { rows } => self.end(from, rows)?,
+            Notice::Bypassed { rows } => {
+                self.end(from, rows)?;
+                self.bypassed_by.push(from);
+            }
+            Notice::Expect { senders } => self.expect(&senders),
         }
         self.grant_in_turn();
         debug_assert_eq!(
@@ -175,20 +196,22 @@ impl<T> Inbox<T> {
         Ok(())
     }
 
-    /// Whether every sender that it knows of has ended. It knows of all once it is open.
+    /// Whether every sender that it knows of has ended. Once it is open, it knows of all but those that a
+    /// sender has yet to name, which that sender does before it ends.
     pub fn is_complete(&self) -> bool {
         self.ended_streams == self.streams.len()
     }
 
     /// Whether to wake a reader for this notice, although other streams have yet to end.
-    pub fn is_worth_waking_for(&self, notice: Notice) -> bool {
+    pub fn is_worth_waking_for(&self, notice: &Notice) -> bool {
         match notice {
             // A merge may be waiting for this very sender.
             _ if self.is_read_by_sender => true,
             // These rows hold up nobody: their sender has ended, and they take nothing from the pool.
             Notice::Rows { bytes: ..=FEW_BYTES, granted: false, total: Some(_), .. } => !self.is_unhurried,
             Notice::Rows { .. } => true,
-            Notice::Want { .. } | Notice::Hello | Notice::End { .. } => false,
+            Notice::Want { .. } | Notice::Hello | Notice::Expect { .. } => false,
+            Notice::End { .. } | Notice::Bypassed { .. } => false,
         }
     }
 
@@ -308,11 +331,11 @@ mod tests {
     fn an_unhurried_reader_sleeps_only_beside_rows_that_no_sender_waits_on() {
         let mut inbox = inbox();
         let rows = |granted, total| Notice::Rows { rows: 1, bytes: 9, granted, total };
-        assert!(inbox.is_worth_waking_for(rows(false, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(false, Some(1))));
         inbox.is_unhurried = true;
-        assert!(!inbox.is_worth_waking_for(rows(false, Some(1))));
-        assert!(inbox.is_worth_waking_for(rows(true, Some(1))));
-        assert!(inbox.is_worth_waking_for(rows(false, None)));
+        assert!(!inbox.is_worth_waking_for(&rows(false, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(true, Some(1))));
+        assert!(inbox.is_worth_waking_for(&rows(false, None)));
     }
 
     #[test]
@@ -320,6 +343,18 @@ mod tests {
         let mut inbox = inbox();
         inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
         assert!(matches!(inbox.take(None), Taken::NotYet));
+        inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::Ended));
+    }
+
+    #[test]
+    fn the_motion_also_waits_for_a_sender_that_another_has_named() {
+        let mut inbox = Inbox::default();
+        inbox.open(&[A], 200, allowance(200, 2));
+        inbox.receive(A, Notice::Expect { senders: vec![B] }, "").unwrap();
+        inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::NotYet));
+        assert_eq!(inbox.awaited().collect::<Vec<_>>(), [B]);
         inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
         assert!(matches!(inbox.take(None), Taken::Ended));
     }

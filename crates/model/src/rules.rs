@@ -245,10 +245,16 @@ pub enum Rule {
     NarrowMotionBuffers,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
+    /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
+    MotionCollectors,
+    /// Lets the senders of a large cluster's motions send three times as much without asking for room.
+    LargeMotionAllowances,
 
     // Evaluation of expressions, in `expr::eval`.
     /// Applies a function to a whole array at once instead of to each row.
     VectorizedKernels,
+    /// Computes an expression once for each batch, however often an operator uses it.
+    CommonSubexpressions,
     /// Evaluates a branch for all rows when picking out its own would cost more.
     SpeculativeEvaluation,
     /// Evaluates a function of one text column once for each entry of its dictionary.
@@ -257,6 +263,8 @@ pub enum Rule {
     DateLookupTable,
     /// Makes a dictionary of the results of a CASE that chooses among constant texts.
     CaseToDictionary,
+    /// Matches a simple regular expression without some or all of its automata.
+    RegexShortcuts,
     /// Looks a value up in a hash set of an IN list's constants.
     HashedInList,
 }

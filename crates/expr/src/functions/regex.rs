@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use memory::CacheRoom;
 use model::Type::{Bool, Int4, Text};
-use model::{Result, Type};
+use model::{Result, Rule, Rules, Type};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
@@ -18,13 +18,13 @@ use regex_automata::{Anchored, Input, MatchKind};
 
 use super::call::{Call, Compiled, Row};
 use super::like::{negated, subject};
-use super::regex_dialect::{Dialect, from_similar, invalid, pop};
+use super::regex_dialect::{Dialect, from_similar, invalid};
 use super::string::split;
-use super::submatch::{Part, Subject};
-use super::{Meaning, Overload, function, ok};
+use super::submatch::{Groups, Part, Subject};
+use super::{Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array;
 use crate::vector::Datum;
-use crate::vector::cell::{Cell, check_size};
+use crate::vector::cell::{Written, append};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?))
@@ -41,19 +41,19 @@ pub const FUNCTIONS: &[Overload] = &[
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {
-        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "");
+        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", &r.call.clock.rules);
         ok(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?.extract(r.text(0))?)
     }),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
         .optional(1),
-    function("regexp_replace", &[Text, Text, Text, Text], Text, |r| replace(r, 3, 0, None)).optional(1),
-    function("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r| {
+    writer("regexp_replace", &[Text, Text, Text, Text], Text, |r, out| replace(r, 3, 0, None, out)).optional(1),
+    writer("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r, out| {
         let nth = (r.count() > 4).then(|| at_least(r, 4, 0, "n")).transpose()?;
-        replace(r, 5, start(r, 3)?, nth)
+        replace(r, 5, start(r, 3)?, nth, out)
     })
     .optional(2),
-    function("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
-    function("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
+    writer("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
+    writer("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
         ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
     })
@@ -81,14 +81,16 @@ const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
 struct Pattern {
     first: Regex,
     /// The engine prefers the first alternative that matches, and POSIX the longest. This lengthens a match.
-    /// `None` if the pattern prefers its shortest match.
+    /// `None` if the pattern prefers its shortest match, or if the first is sure to be the longest.
     longest: Option<Regex>,
     parts: Part,
+    /// Whether matches are found by testing each character, because they are runs of one class and so tend to be many and short.
+    scans_for_class: bool,
     is_global: bool,
 }
 
 impl Pattern {
-    fn new(source: &str, flags: &str) -> Result<Self> {
+    fn new(source: &str, flags: &str, rules: &Rules) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
         const MAX_AUTOMATON_BYTES: usize = 1 << 20;
         if source.len() > MAX_SOURCE_BYTES {
@@ -128,18 +130,26 @@ impl Pattern {
         let first = build(MatchKind::LeftmostFirst)?;
         let parts = Part::parse(&translated, &syntax);
         let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
-        let longest = (!parts.prefers_shortest()).then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { first, longest, parts, is_global })
+        let first_is_longest = parts.is_greedy_chain() && rules.try_fire(Rule::RegexShortcuts);
+        let may_lengthen = !parts.prefers_shortest() && !first_is_longest;
+        let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
+        let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
+        Ok(Self { first, longest, parts, scans_for_class, is_global })
     }
 
     /// Successive matches from a byte offset. An empty match is allowed right after another match.
     fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
+        let class_run = self.parts.as_class_run().filter(|_| self.scans_for_class);
         std::iter::from_fn(move || {
+            if let Some((class, most)) = class_run {
+                return class.find(text, from, most).inspect(|found| from = found.end).map(Ok);
+            }
             let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
             let Range { start, end } = self.first.search(&input)?.range();
             let end = match &self.longest {
                 Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
-                None => Subject::new(text, end).shortest_end(&self.parts, start),
+                None if self.parts.prefers_shortest() => Subject::new(text, end).shortest_end(&self.parts, start),
+                None => Ok(end),
             };
             Some(end.map(|end| {
                 let next_char = text[end..].chars().next().map_or(1, char::len_utf8);
@@ -149,9 +159,16 @@ impl Pattern {
         })
     }
 
-    /// What a group gets of a match. Group 0 is all of it.
+    /// What each group gets of a match.
+    fn groups(&self, text: &str, whole: Range<usize>) -> Result<Groups> {
+        let mut groups = Groups::default();
+        Subject::new(text, whole.end).assign(&self.parts, whole, &mut groups)?;
+        Ok(groups)
+    }
+
+    /// What one group gets of a match. Group 0 is all of it.
     fn group(&self, text: &str, whole: Range<usize>, number: usize) -> Result<Option<Range<usize>>> {
-        if number == 0 { Ok(Some(whole)) } else { Subject::new(text, whole.end).group(number, &self.parts, whole) }
+        Ok(if number == 0 { Some(whole) } else { self.groups(text, whole)?.get(number) })
     }
 
     /// The first group, or the whole match if there are no groups.
@@ -177,7 +194,7 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     }
     let views = call.views(args);
     let texts = args[0].array();
-    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags)).ok()?;
+    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags, &call.clock.rules)).ok()?;
     let mut scratch = pattern.first.create_cache();
     let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();
     let matches =
@@ -197,15 +214,16 @@ struct Known {
 fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
     const REMEMBERED: usize = 32;
     let source = r.text(1);
+    let rules = &r.call.clock.rules;
     if r.call.are_literals(positions) {
-        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags));
+        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags, rules));
     }
     let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<Known>::new())))?;
     if let Some(known) = known.lock().iter().find(|known| known.source == source && known.flags == flags) {
         return Ok(Compiled::Remembered(known.pattern.clone()));
     }
     r.call.clock.wanted.check()?;
-    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags));
+    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags, rules));
     let pattern = Arc::new(pattern?);
     if let Some(room) = memory::room_to_cache(bytes + SCRATCH_BYTES + source.len() + flags.len()) {
         let mut known = known.lock();
@@ -258,61 +276,68 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
 }
 
 /// What each group gets of the first match; or all of it, if there are no groups.
-fn groups(r: Row) -> Result<Cell> {
+fn groups(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
-    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Cell::Null) };
-    let group = |number| ok(pattern.group(text, whole.clone(), number)?.map(|span| &text[span]));
-    array::collect((pattern.first_group()..pattern.first.captures_len()).map(group), Text)
+    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Written::Null) };
+    let groups = pattern.groups(text, whole.clone())?;
+    for number in pattern.first_group()..pattern.first.captures_len() {
+        let span = if number == 0 { Some(whole.clone()) } else { groups.get(number) };
+        array::push(span.map(|span| &text[span]).into(), Text, out)?;
+    }
+    WRITTEN
 }
 
 /// What lies between the matches. An empty match counts neither at an end of the text nor right after another match.
-fn pieces(r: Row) -> Result<Cell> {
+fn pieces(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
-    let mut pieces = Vec::new();
     let mut start = 0;
     for found in pattern.matches(text, 0) {
         let found = found?;
         if found.start < text.len() && found.end > start {
-            array::push(text[start..found.start].into(), Text, &mut pieces)?;
+            array::push_text(&text[start..found.start], out)?;
             start = found.end;
         }
     }
-    array::push(text[start..].into(), Text, &mut pieces)?;
-    ok(pieces)
+    array::push_text(&text[start..], out)?;
+    WRITTEN
 }
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
-fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell> {
+fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = pattern(r, flags)?;
     let nth = nth.unwrap_or(usize::from(!pattern.is_global));
-    let mut result = String::new();
     let mut copied = 0;
     for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
         let whole = whole?;
         if count < nth {
             continue;
         }
-        result += &text[copied..whole.start];
+        append(out, &text[copied..whole.start])?;
         copied = whole.end;
-        let mut template = r.text(2);
-        while let Some(c) = pop(&mut template) {
-            let group = match (c, template.chars().next()) {
-                ('\\', Some('&')) => 0,
-                ('\\', Some(digit @ '1'..='9')) => digit as usize - '0' as usize,
-                (_, next) => {
-                    template = &template[usize::from((c, next) == ('\\', Some('\\')))..];
-                    result.push(c);
-                    continue;
+        let mut groups = None;
+        let mut template = r.bytes(2);
+        while let Some(backslash) = template.iter().position(|&byte| byte == b'\\') {
+            append(out, &template[..backslash])?;
+            let (inserted, length) = match template.get(backslash + 1) {
+                Some(b'&') => (&text[whole.clone()], 2),
+                Some(digit @ b'1'..=b'9') => {
+                    if groups.is_none() {
+                        groups = Some(pattern.groups(text, whole.clone())?);
+                    }
+                    let span = groups.as_ref().and_then(|groups| groups.get(usize::from(digit - b'0')));
+                    (span.map_or("", |span| &text[span]), 2)
                 }
+                Some(b'\\') => ("\\", 2),
+                _ => ("\\", 1),
             };
-            template = &template[1..];
-            result += pattern.group(text, whole.clone(), group)?.map_or("", |span| &text[span]);
-            check_size(result.len())?;
+            append(out, inserted)?;
+            template = &template[backslash + length..];
         }
-        check_size(result.len())?;
+        append(out, template)?;
     }
-    ok(result + &text[copied..])
+    append(out, &text[copied..])?;
+    WRITTEN
 }
