@@ -30,6 +30,8 @@ pub struct FileSummary {
     pub bytes: u64,
     /// Whether its writer would have put no more rows in it, however few bytes it has.
     pub is_full: bool,
+    /// The columns by which compaction sorted the rows, if it did. No answer depends on it.
+    pub sorted_by: Vec<ColumnNumber>,
     pub(crate) footer: Extent,
     pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }
@@ -52,6 +54,12 @@ impl FileSummary {
     /// Whether the file holds one of these columns without Bloom filters. May read the disk.
     pub fn lacks_index(&self, indexed: &[ColumnNumber]) -> Result<bool> {
         Ok(self.columns.get()?.iter().any(|column| !column.is_indexed && indexed.contains(&column.number)))
+    }
+
+    /// The least and greatest order keys of a column, if the file has any. May read the disk.
+    pub fn key_range(&self, number: ColumnNumber) -> Result<Option<(i64, i64)>> {
+        let zone = self.columns.get()?.iter().find(|column| column.number == number).map(|column| column.zone);
+        Ok(zone.filter(|zone| zone.has_values()).map(|zone| (zone.min, zone.max)))
     }
 
     pub fn is_placed(&self) -> bool {

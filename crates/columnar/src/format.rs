@@ -22,6 +22,7 @@ model::formats! {
         2 => is_full: bool,
         3 => footer: Extent,
         4 => columns: Pageable<Vec<ColumnSummary>>,
+        #[since(V2)] 5 => sorted_by: Vec<ColumnNumber>,
     }
 
     struct ColumnSummary {

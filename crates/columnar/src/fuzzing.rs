@@ -28,6 +28,7 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 63);
         let bytes = [blocks, footer].concat();
         let summary = FileSummary {
+            sorted_by: Vec::new(),
             rows,
             bytes: bytes.len() as u64,
             is_full: false,

@@ -236,7 +236,14 @@ impl<W: Write> FileWriter<W> {
         let footer = self.out.append(&footer.encode()?)?;
         Ok((
             self.out.file,
-            FileSummary { rows, bytes: self.out.written as u64, is_full, footer, columns: Pageable::new(summaries) },
+            FileSummary {
+                rows,
+                bytes: self.out.written as u64,
+                is_full,
+                sorted_by: Vec::new(),
+                footer,
+                columns: Pageable::new(summaries),
+            },
         ))
     }
 

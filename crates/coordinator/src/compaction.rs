@@ -26,14 +26,38 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(30);
 const MOST_ROUNDS: usize = 64;
 const THE_STATEMENT: StatementNumber = StatementNumber(0);
 
+/// How much a compaction should do.
+#[derive(Clone, Copy, PartialEq)]
+enum Effort {
+    Background,
+    Vacuum,
+    /// The caller has the table's turn to compact. The rows of this transaction and later ones are left alone.
+    Cluster(TxnId),
+}
+
 impl Leader {
+    /// Puts the rows that the table has now completely in its declared order. Readers and writers go on meanwhile.
+    pub async fn cluster(self: &Arc<Self>, table: &Table) -> Result<()> {
+        // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
+        let turn = self.begin();
+        self.while_leading(self.compactions.acquire(turn.id(), table.id, LockMode::Exclusive)).await?;
+        let effort = Effort::Cluster(self.begin().id());
+        for storage in table.storages() {
+            let mut segments = segments_of(table);
+            while !segments.is_empty() {
+                segments = self.compact_once(table.id, storage, &segments, effort).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Merges this table's small and mostly deleted files now, rather than when the background job gets to it.
     pub async fn compact(self: &Arc<Self>, table: &Table) -> Result<()> {
         for storage in table.storages() {
             let mut segments = segments_of(table);
             for _ in 0..MOST_ROUNDS {
                 if !segments.is_empty() {
-                    segments = self.compact_once(table.id, storage, &segments, true).await?;
+                    segments = self.compact_once(table.id, storage, &segments, Effort::Vacuum).await?;
                 }
             }
         }
@@ -62,17 +86,25 @@ impl Leader {
         }
     }
 
-    /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped, or
-    /// lack the filters of an index.
+    /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped, lack
+    /// the filters of an index, or are out of the declared order.
     pub(crate) async fn rewrite_outdated_files(self: &Arc<Self>) {
         let dropped = |table: &Table| usize::from(table.next_column.0) - 1 - table.columns.len();
         // An index that is dropped and made again has a new id, and files may have been written in between.
-        let shape = |table: &Table| (dropped(table), table.indexes.iter().map(|index| index.id).collect::<Vec<_>>());
+        let shape = |table: &Table| {
+            (dropped(table), table.indexes.iter().map(|index| (index.id, index.is_clustered)).collect::<Vec<_>>())
+        };
         let mut rewritten = HashMap::new();
         loop {
             tokio::time::sleep(INTERVAL).await;
             let catalog = self.applied().state.catalog().clone();
             rewritten.retain(|table, _| catalog.get(*table).is_some());
+            let written = std::mem::take(&mut *self.written_storages.lock());
+            for table in catalog.tables().filter(|table| !table.clustering_key().is_empty()) {
+                if table.storages().any(|storage| written.contains(&storage)) {
+                    rewritten.remove(&table.id);
+                }
+            }
             for table in catalog.tables().filter(|table| dropped(table) > 0 || !table.indexes.is_empty()) {
                 if rewritten.get(&table.id) != Some(&shape(table)) && self.compact_each_partition(table).await {
                     rewritten.insert(table.id, shape(table));
@@ -86,7 +118,7 @@ impl Leader {
         let segments = segments_of(table);
         let mut is_done = true;
         for storage in table.storages() {
-            let rewritten = self.compact_once(table.id, storage, &segments, false).await;
+            let rewritten = self.compact_once(table.id, storage, &segments, Effort::Background).await;
             is_done &= rewritten.is_ok_and(|rewritten| rewritten.is_empty());
         }
         is_done
@@ -98,7 +130,7 @@ impl Leader {
         storage: StorageId,
         segments: BTreeSet<SegmentId>,
     ) {
-        if let Err(error) = self.compact_once(table.id, storage, &segments, false).await {
+        if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background).await {
             tracing::info!("gave up a compaction of {}: {error}", table.name.name);
         }
     }
@@ -109,24 +141,25 @@ impl Leader {
         table: ObjectId,
         storage: StorageId,
         segments: &BTreeSet<SegmentId>,
-        thorough: bool,
+        effort: Effort,
     ) -> Result<BTreeSet<SegmentId>> {
         let transaction = self.begin();
         transaction.wait_out_drain().await;
-        self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+        if !matches!(effort, Effort::Cluster(_)) {
+            self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+        }
         let snapshot = self.snapshot().await?;
         let table = snapshot.catalog().get(table).and_then(|relation| relation.as_table());
         let Some(table) = table.filter(|table| has_storage(table, storage)) else {
             return Ok(BTreeSet::new());
         };
-        let rewrites = segments
-            .iter()
-            .map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), thorough));
+        let rewrites =
+            segments.iter().map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), effort));
         let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
         if rewritten.is_empty() {
             return Ok(rewritten);
         }
-        let patience = if thorough { Duration::MAX } else { LOCK_PATIENCE };
+        let patience = if effort == Effort::Background { LOCK_PATIENCE } else { Duration::MAX };
         let locked = tokio::time::timeout(patience, transaction.lock(table.id, LockMode::Modify)).await;
         locked.map_err(|_| SqlError::interrupted("the table is being updated"))??;
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
@@ -142,12 +175,17 @@ impl Leader {
         storage: StorageId,
         snapshot: &Snapshot,
         txn: TxnId,
-        thorough: bool,
+        effort: Effort,
     ) -> Result<Option<SegmentId>> {
         let route = self.route_for(txn, segment).await?;
         let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
-        let call =
-            Compact { table: table.clone(), storage, stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
+        let call = Compact {
+            table: table.clone(),
+            storage,
+            stamp: snapshot.stamp(segment, &route, Some(own)),
+            thorough: effort == Effort::Vacuum,
+            sort_before: if let Effort::Cluster(txn) = effort { Some(txn) } else { None },
+        };
         tokio::select! {
             wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),
             () = self.route_lost(segment, &route) => Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),

@@ -3,6 +3,7 @@
 //! Invariant: nothing here outlives the term. Locks, pins and open transactions start empty with each leader, which is
 //! safe because the log voids a commit from another term, and the copies refuse that term's statements.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,7 +11,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use model::catalog::Numbering;
 use model::version::SUPPORTED;
-use model::{CoordinatorId, Epoch, Site, SqlError, Term, TxnId};
+use model::{CoordinatorId, Epoch, Site, SqlError, StorageId, Term, TxnId};
+use parking_lot::Mutex;
 use protocol::{ClusterLayout, Command, LayoutChange};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -51,6 +53,8 @@ pub struct Leader {
     pub(crate) locks: LockManager,
     /// Lets one compaction at a time work on a table.
     pub(crate) compactions: LockManager,
+    /// The storages that commits have changed since compaction last looked.
+    pub(crate) written_storages: Mutex<BTreeSet<StorageId>>,
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     /// Follows the state's epoch, for those who need not wake at every commit.
@@ -101,6 +105,7 @@ impl Leader {
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
             locks: LockManager::default(),
             compactions: LockManager::default(),
+            written_storages: Mutex::default(),
             changing_layout: tokio::sync::Mutex::default(),
             epoch,
             confirmations,

@@ -159,6 +159,7 @@ impl Transaction {
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
+            leader.written_storages.lock().extend(&changes.storages);
             // The client's next statement must find the locks free.
             drop(self);
             let outcome = match outcome {

@@ -56,6 +56,10 @@ impl LeaderHandle {
         self.leader.compact(table).await
     }
 
+    pub async fn cluster(&self, table: &Table) -> Result<()> {
+        self.leader.cluster(table).await
+    }
+
     // Ids that are unique in the cluster.
 
     /// A term has one leader, so the term and a counter in that leader's memory make the id unique.

@@ -113,6 +113,7 @@ model::formats! {
         1 => storage: StorageId,
         2 => stamp: SegmentStamp,
         3 => thorough: bool,
+        #[since(V2)] 4 => sort_before: Option<TxnId>,
     }
 
     struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }

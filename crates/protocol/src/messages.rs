@@ -157,7 +157,7 @@ impl Call for Prepare {
     const CANCELLABLE: bool = true;
 }
 
-/// Rewrites some of a table's small and mostly deleted files, as the one statement of the transaction in `stamp`.
+/// Rewrites some of a table's small, hollow or unsorted files, as the one statement of the transaction in `stamp`.
 ///
 /// It needs no lock. The transaction must then commit under the lock that UPDATE takes; rows deleted in the meantime
 /// are deleted from the new files too. Each call does a bounded amount, and replies whether it wrote anything.
@@ -169,6 +169,8 @@ pub struct Compact {
     pub stamp: SegmentStamp,
     /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
     pub thorough: bool,
+    /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else.
+    pub sort_before: Option<TxnId>,
 }
 
 impl Call for Compact {

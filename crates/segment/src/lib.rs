@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
 //! | `statements` | runs jobs, and describes tables |
-//! | `compaction` | rewrites small and hollow files |
+//! | `compaction` | rewrites small, hollow and unsorted files |
 //! | `mirroring` | prepares a transaction on both members |
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `traffic` | checks that this host can reach the others, and how fast |

@@ -106,7 +106,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     };
     #[cfg(feature = "next-format")]
     crate::next_format::announce_prepare(server, mirror).await?;
-    let writes = server.store.prepare(call.txn, &call.statements)?;
+    let writes = prepare_here(server, call).await?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.store.accept(writes.clone())?;
 
@@ -127,6 +127,15 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
         _ = changes.wait_for(|replica| preparation.vote(replica).is_some()) => {}
     }
     Ok(preparation.vote(&server.replica.borrow()).unwrap_or(Vote::Superseded))
+}
+
+/// Following deleted rows through a compaction may read the disk.
+async fn prepare_here(server: &Server, call: &Prepare) -> Result<Arc<WriteSet>> {
+    let store = server.store.clone();
+    let txn = call.txn;
+    let statements = call.statements.clone();
+    let prepare = move || store.prepare(txn, &statements);
+    if server.store.changes_rows(txn) { crate::blocking(prepare).await } else { prepare() }
 }
 
 /// Tries until the mirror has flushed, or its disk is full.

@@ -105,6 +105,10 @@ impl Transaction {
         self.writer.get().is_some()
     }
 
+    pub(crate) fn has_written(&self) -> bool {
+        !self.work.statements.is_empty() || !self.work.catalog.is_empty()
+    }
+
     pub(crate) fn locks(&self) -> HeldLocks {
         self.writer.get().map(leader::Transaction::locks).unwrap_or_default()
     }

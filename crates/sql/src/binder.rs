@@ -206,6 +206,7 @@ impl<'a> Binder<'a> {
             }
             Command::Analyze(names) => Statement::Analyze(self.tables_to_maintain(names, "analyze")?),
             Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
+            Command::Cluster { table, index } => self.cluster(table.as_deref(), index.as_deref())?,
             Command::Lock(names, mode, privileges) => {
                 for name in names {
                     let table = self.table_for("LOCK", name)?;

@@ -40,6 +40,11 @@ pub(crate) enum Command {
     /// Each table, with the columns that were listed for it.
     Analyze(Vec<(Name, Vec<String>)>),
     Vacuum(Vec<(Name, Vec<String>)>),
+    /// No table means every one that has a clustered index.
+    Cluster {
+        table: Option<Name>,
+        index: Option<String>,
+    },
     /// Any one of the privileges allows it.
     Lock(Vec<Name>, Option<LockMode>, Privileges),
     CreateSchema {
@@ -193,12 +198,30 @@ pub(crate) enum Alteration {
     Rename(String),
     SetSchema(String),
     Owner(RoleName),
-    AddColumn { column: ColumnDefinition, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool, cascade: bool },
-    RenameColumn { old: String, new: String },
-    SetDefault { column: String, default: Option<ast::Expr> },
+    AddColumn {
+        column: ColumnDefinition,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameColumn {
+        old: String,
+        new: String,
+    },
+    SetDefault {
+        column: String,
+        default: Option<ast::Expr>,
+    },
     DropNotNull(String),
-    DropConstraint { name: String, if_exists: bool },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+    },
+    /// Names an index, or none for SET WITHOUT CLUSTER.
+    ClusterOn(Option<String>),
 }
 
 /// A role as a statement names it.

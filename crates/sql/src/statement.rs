@@ -30,6 +30,11 @@ pub enum Statement {
     },
     Analyze(Vec<Arc<Table>>),
     Vacuum(Vec<Arc<Table>>),
+    /// `changes` declare the order, if `USING` names a new one.
+    Cluster {
+        tables: Vec<Arc<Table>>,
+        changes: Vec<CatalogChange>,
+    },
     /// `LOCK TABLE`: taking [`crate::Bound::locks`] is all there is to do.
     Lock,
     Begin {

@@ -2,13 +2,16 @@
 //!
 //! Only neighbours are merged, so a table stays in the order in which it was written and date ranges keep pruning. A
 //! file is merged only with at least its own weight of later ones, so a row is rewritten a logarithmic number of times.
+//!
+//! In a table with a declared order every rewrite sorts, and [`clustering`] chooses more files when these rules find none.
 
 use std::ops::Range;
 
 use columnar::VisibleFile;
-use model::{ColumnNumber, Result};
+use model::{ColumnNumber, Result, TxnId};
 
-use crate::manifest::Entry;
+use crate::clustering::{self, Candidate};
+use crate::manifest::{Entry, Listing};
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;
@@ -22,7 +25,47 @@ const FILES_WORTH_MERGING: usize = 8;
 const ROWS_PER_DELETED_ROW: u64 = 4;
 /// Bounds on one rewrite.
 const MOST_BYTES: u64 = 64 << 20;
-const MOST_FILES: usize = 2000;
+pub(crate) const MOST_FILES: usize = 2000;
+/// A rank must fit in 32 bits, and each takes some bytes of a temporary file.
+pub(crate) const MOST_ROWS: u64 = 1 << 26;
+
+/// What a compaction should make of a table's files.
+#[derive(Default)]
+pub struct Goal<'a> {
+    /// The columns that the table has now.
+    pub columns: &'a [ColumnNumber],
+    /// Those that must have Bloom filters.
+    pub indexed: &'a [ColumnNumber],
+    /// Those in whose order the rows are kept.
+    pub key: &'a [ColumnNumber],
+    /// Whether to take whatever can be improved, rather than only what repays the work.
+    pub thorough: bool,
+    /// If set, the only aim is to sort completely what the transactions before this one wrote.
+    pub sort_before: Option<TxnId>,
+}
+
+impl Goal<'_> {
+    /// The positions of the files to rewrite next, if any are worth it.
+    pub(crate) fn choose(&self, listing: &Listing) -> Result<Option<Vec<usize>>> {
+        if self.sort_before.is_none() {
+            let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
+            if let Some(range) = choose(&weights.collect::<Result<Vec<_>>>()?, self.thorough) {
+                return Ok(Some(range.collect()));
+            }
+        }
+        let Some(&leading) = self.key.first() else { return Ok(None) };
+        let mut candidates = Vec::new();
+        for (position, (id, file)) in listing.ids.iter().zip(listing.files.iter()).enumerate() {
+            let is_sorted = file.summary.sorted_by.starts_with(self.key);
+            if is_sorted || self.sort_before.is_none_or(|first_ignored| id.txn < first_ignored) {
+                let rows = file.live_rows();
+                let bytes = file.summary.bytes * rows / u64::from(file.summary.rows).max(1);
+                candidates.push(Candidate { position, bytes, rows, is_sorted, keys: file.summary.key_range(leading)? });
+            }
+        }
+        Ok(clustering::choose(&candidates, self.sort_before.is_some()))
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Weight {
@@ -48,7 +91,7 @@ impl From<&Entry> for Weight {
 
 impl Weight {
     /// `columns` are those that the table has now, and `indexed` those of them that are in an index.
-    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber], indexed: &[ColumnNumber]) -> Result<Weight> {
+    fn of(file: &VisibleFile, columns: &[ColumnNumber], indexed: &[ColumnNumber]) -> Result<Weight> {
         let holds_dropped_column = file.summary.columns()?.iter().any(|(number, _)| !columns.contains(number));
         let lacks_index = file.summary.bytes > TINY_BYTES && file.summary.lacks_index(indexed)?;
         Ok(Weight {
@@ -101,9 +144,12 @@ fn outweighing_prefix(run: &[Weight]) -> usize {
 
 fn within_bounds(files: &[Weight], range: Range<usize>) -> Range<usize> {
     let mut bytes = 0;
+    let mut rows = 0;
     let mut fits = |file: &&Weight| {
         bytes += file.live_bytes();
-        bytes <= MOST_BYTES
+        rows += file.live_rows;
+        // Any two files may be merged, or else the first of a run would be rewritten alone for ever.
+        bytes <= MOST_BYTES && rows <= 2 * MOST_ROWS
     };
     let count = files[range.clone()].iter().take(MOST_FILES).take_while(&mut fits).count();
     range.start..range.start + count.max(1)

@@ -1,8 +1,8 @@
 //! Brings a transaction's deletes up to date with what has committed since its snapshot.
 //!
-//! Compaction keeps rows in order, so a row's place in the new files is its rank among the rows that were live. That
-//! lets a delete follow its row, whichever of the two commits first. So compaction takes no lock while it works, is not
-//! starved by a table that is updated every second, and never makes a REPEATABLE READ transaction fail.
+//! A row's place in a compaction's new files is its rank among the rows that were live, or else the [`Permutation`] has it.
+//! That lets a delete follow its row, whichever of the two commits first. So compaction takes no lock while it works, is
+//! not starved by a table that is updated every second, and does not make a REPEATABLE READ transaction fail.
 //!
 //! Invariant: of two transactions that delete one row, the second fails.
 
@@ -10,44 +10,80 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use columnar::VisibleFile;
-use model::{CommitNumber, Result, SqlError, SqlState, StorageId};
-use roaring::RoaringBitmap;
+use model::{CommitNumber, Result, SqlError, SqlState};
+use roaring::{RoaringBitmap, RoaringTreemap};
 
-use crate::manifest::{Entry, Manifest};
+use crate::manifest::Entry;
+use crate::permutation::Permutation;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord};
 
 type Rows = BTreeMap<FileId, RoaringBitmap>;
 
+/// Finds a file of the table in the manifest.
+pub(crate) type Lookup<'a> = &'a dyn Fn(FileId) -> Option<Entry>;
+
 /// Where compaction put one file's rows.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Move {
     pub(crate) left_behind: Option<Arc<RoaringBitmap>>,
-    /// The position of its first live row in `outputs`, taken end to end.
+    /// The rank of its first live row among those of all the files that were replaced.
     pub(crate) start: u64,
     /// The files that the compaction wrote, in order, each with its number of rows.
     pub(crate) outputs: Arc<[(FileId, u32)]>,
+    /// Without one, a row's rank is its position in `outputs`, taken end to end.
+    pub(crate) permutation: Option<Permutation>,
 }
 
 impl Move {
-    pub fn plan(ids: &[FileId], inputs: &[VisibleFile], outputs: &[Arc<FileRecord>]) -> Result<BTreeMap<FileId, Move>> {
+    pub fn plan(
+        inputs: &[(FileId, VisibleFile)],
+        outputs: &[Arc<FileRecord>],
+        permutation: Option<&Permutation>,
+    ) -> Result<BTreeMap<FileId, Move>> {
         let outputs: Arc<[_]> = outputs.iter().map(|file| (file.id, file.summary.rows)).collect();
         let mut moves = BTreeMap::new();
         let mut start = 0;
-        for (id, input) in ids.iter().zip(inputs) {
-            moves.insert(*id, Move { left_behind: input.deleted.load()?, start, outputs: outputs.clone() });
+        for (id, input) in inputs {
+            let left_behind = input.deleted.load()?;
+            moves.insert(*id, Move { left_behind, start, outputs: outputs.clone(), permutation: permutation.cloned() });
             start += input.live_rows();
         }
         let written: u64 = outputs.iter().map(|(_, rows)| u64::from(*rows)).sum();
         if start == written { Ok(moves) } else { Err(SqlError::internal("compaction changed the number of rows")) }
     }
+}
 
-    /// Maps rows of the replaced file to their places in the new files. Rows that were not copied are left out.
-    fn follow(&self, rows: &RoaringBitmap) -> Rows {
+/// Rows of replaced files, gathered by compaction so that each permutation is read once.
+#[derive(Default)]
+struct MovedRows {
+    /// By the first file that each compaction wrote.
+    ranks: BTreeMap<FileId, (Move, RoaringTreemap)>,
+}
+
+impl MovedRows {
+    /// Rows that were not copied are left out.
+    fn add(&mut self, moved: &Move, rows: &RoaringBitmap) {
         let none = RoaringBitmap::new();
-        let left_behind = self.left_behind.as_deref().unwrap_or(&none);
-        let positions = (rows - left_behind).into_iter().map(|row| self.start + u64::from(row) - left_behind.rank(row));
-        rows_at(&self.outputs, positions)
+        let left_behind = moved.left_behind.as_deref().unwrap_or(&none);
+        let copied = rows - left_behind;
+        if let Some((first, _)) = moved.outputs.first().filter(|_| !copied.is_empty()) {
+            let (_, ranks) = self.ranks.entry(*first).or_insert_with(|| (moved.clone(), RoaringTreemap::new()));
+            ranks.extend(copied.into_iter().map(|row| moved.start + u64::from(row) - left_behind.rank(row)));
+        }
+    }
+
+    /// Their places in the new files. May read the disk.
+    fn follow(self) -> Result<Rows> {
+        let mut rows = Rows::new();
+        for (moved, ranks) in self.ranks.into_values() {
+            let positions = match &moved.permutation {
+                Some(permutation) => permutation.positions_of(&ranks).ok_or_else(order_forgotten)?,
+                None => ranks,
+            };
+            rows.append(&mut rows_at(&moved.outputs, positions.into_iter()));
+        }
+        Ok(rows)
     }
 }
 
@@ -67,27 +103,30 @@ pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u
     rows
 }
 
-/// Fails if a committed row that these writes delete has been deleted since.
-pub(crate) fn check(manifest: &Manifest, storage: StorageId, writes: &TableWrites) -> Result<()> {
-    let committed = writes.deleted.iter().filter(|(file, _)| manifest.entry(storage, **file).is_some());
-    let since = Since { manifest, storage, read_at: writes.read_at };
+/// Fails if a committed row that these writes delete has been deleted since. So that it need not read the disk, it
+/// passes a row that has been sorted since.
+pub(crate) fn check(lookup: Lookup, writes: &TableWrites) -> Result<()> {
+    let committed = writes.deleted.iter().filter(|(file, _)| lookup(**file).is_some());
+    let since = Since { lookup, read_at: writes.read_at, follows_sorts: false };
     since.find_live(committed.map(|(file, rows)| (*file, rows.clone())).collect()).map(drop)
 }
 
-/// Makes a whole transaction's writes to a table apply to the manifest as it is now, or fails if they cannot.
-pub(crate) fn reconcile(manifest: &Manifest, storage: StorageId, writes: &mut TableWrites) -> Result<()> {
-    if writes.deleted.is_empty() && writes.replaced.is_empty() {
+/// Makes a whole transaction's writes to a table apply to the manifest as it is now, or fails if they cannot. It may read
+/// the disk. The transaction's lock keeps the table's files and deletes as they are meanwhile.
+pub(crate) fn reconcile(lookup: Lookup, writes: &mut TableWrites) -> Result<()> {
+    if !writes.changes_rows() {
         return Ok(());
     }
-    let since = Since { manifest, storage, read_at: writes.read_at };
+    let since = Since { lookup, read_at: writes.read_at, follows_sorts: true };
     let own: HashSet<_> = writes.added.iter().map(|file| file.id).collect();
     let committed = writes.deleted.extract_if(.., |file, _| !own.contains(file)).collect();
-    let mut deleted: Vec<_> = since.find_live(committed)?.into_iter().collect();
+    let still_live = since.find_live(committed)?;
+    let mut deleted_meanwhile = MovedRows::default();
     for (file, moved) in &writes.replaced {
         let entry = since.entry(*file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
-        deleted.extend(entry.deleted_at(manifest.applied).recent.iter().flat_map(|rows| moved.follow(rows)));
+        entry.deletes.iter().for_each(|(_, rows)| deleted_meanwhile.add(moved, rows));
     }
-    for (file, rows) in deleted {
+    for (file, rows) in still_live.into_iter().chain(deleted_meanwhile.follow()?) {
         *writes.deleted.entry(file).or_default() |= rows;
     }
     writes.drop_emptied_files();
@@ -96,30 +135,39 @@ pub(crate) fn reconcile(manifest: &Manifest, storage: StorageId, writes: &mut Ta
 
 /// What has happened to a table since a transaction read it.
 struct Since<'a> {
-    manifest: &'a Manifest,
-    storage: StorageId,
+    lookup: Lookup<'a>,
     read_at: Option<CommitNumber>,
+    follows_sorts: bool,
 }
 
 impl Since<'_> {
     /// An entry whose settled deletes, which may be on the disk, need no look because the transaction saw them all.
     /// So it is with any, while the transaction either pins its snapshot or holds the table's lock.
-    fn entry(&self, file: FileId) -> Option<&Entry> {
-        self.manifest.entry(self.storage, file).filter(|entry| entry.settled_through() <= self.read_at)
+    fn entry(&self, file: FileId) -> Option<Entry> {
+        (self.lookup)(file).filter(|entry| entry.settled_through() <= self.read_at)
     }
 
     /// Follows rows through any number of compactions to the files that hold them now.
-    fn find_live(&self, mut sought: Vec<(FileId, RoaringBitmap)>) -> Result<Rows> {
+    fn find_live(&self, mut sought: Rows) -> Result<Rows> {
         let mut found = Rows::new();
-        while let Some((file, rows)) = sought.pop() {
-            let is_live = |entry: &&Entry| entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(&rows));
-            match &self.entry(file).filter(is_live).ok_or_else(concurrent_update)?.moved {
-                Some(moved) => sought.extend(moved.follow(&rows)),
-                None => *found.entry(file).or_default() |= rows,
+        while !sought.is_empty() {
+            let mut moved_rows = MovedRows::default();
+            while let Some((file, rows)) = sought.pop_first() {
+                let is_live = |entry: &Entry| entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(&rows));
+                match self.entry(file).filter(is_live).ok_or_else(concurrent_update)?.moved {
+                    Some(moved) if moved.permutation.is_some() && !self.follows_sorts => {}
+                    Some(moved) => moved_rows.add(&moved, &rows),
+                    None => *found.entry(file).or_default() |= rows,
+                }
             }
+            sought = moved_rows.follow()?;
         }
         Ok(found)
     }
+}
+
+fn order_forgotten() -> SqlError {
+    concurrent_update().detail("The table was sorted after the transaction began, and a segment has restarted since.")
 }
 
 pub(crate) fn concurrent_update() -> SqlError {

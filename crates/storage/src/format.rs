@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use columnar::{FileSummary, SettledDeletes};
+use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
 use roaring::RoaringBitmap;
@@ -13,6 +14,7 @@ use roaring::RoaringBitmap;
 use crate::conflicts::Move;
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
+use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord, WriteSet};
@@ -22,7 +24,10 @@ model::formats! {
         0 => left_behind: Option<Arc<RoaringBitmap>>,
         1 => start: u64,
         2 => outputs: Arc<[(FileId, u32)]>,
+        #[since(V2)] 3 => permutation: Option<Permutation>,
     }
+
+    custom Permutation {}
 
     struct Identity { 0 => cluster: ClusterId, 1 => segment: SegmentId }
 
@@ -79,5 +84,20 @@ model::formats! {
         0 => txn: TxnId,
         1 => statements: RoaringBitmap,
         2 => tables: BTreeMap<StorageId, TableWrites>,
+    }
+}
+
+/// Only the fact that there was one is stored and sent.
+impl Format for Permutation {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        true.encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        bool::decode(decoder, budget).map(|_| Permutation::default())
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        Permutation::default()
     }
 }

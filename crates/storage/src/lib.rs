@@ -15,6 +15,7 @@
 //! not open, and nothing in it changes.
 
 mod census;
+mod clustering;
 mod compaction;
 mod conflicts;
 mod disk;
@@ -23,6 +24,7 @@ mod format;
 mod log;
 mod log_writer;
 mod manifest;
+mod permutation;
 mod quarantine;
 mod recovery;
 mod scrub;
@@ -33,6 +35,7 @@ mod transaction;
 mod write_set;
 
 pub use census::Census;
+pub use compaction::Goal;
 pub use disk::Disk;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;

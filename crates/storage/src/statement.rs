@@ -5,18 +5,18 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, VisibleFile};
-use model::{ColumnNumber, OwnWrites, Result, SegmentStamp, SqlError, StorageId};
+use model::{OwnWrites, Result, SegmentStamp, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use crate::compaction::{self, Weight};
+use crate::compaction::Goal;
 use crate::conflicts::{self, Move};
 use crate::manifest::{Listing, Manifest};
+use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
 use crate::write_set::TableWrites;
 use crate::{Draft, FileId, FileRecord, Store};
@@ -29,8 +29,8 @@ const INLINE_BYTES: usize = 64 << 10;
 enum Purpose {
     #[default]
     NewRows,
-    /// The live rows of these positions in a table's listing.
-    Compaction(StorageId, Range<usize>),
+    /// The live rows of some of a table's files.
+    Compaction { storage: StorageId, inputs: Vec<(FileId, VisibleFile)>, permutation: Option<PermutationBuilder> },
     /// The rows of some of the transaction's own earlier statements.
     Bundling(Crowd),
 }
@@ -82,19 +82,23 @@ impl Statement {
     }
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
-    /// returned, in order, as the statement's only writes.
-    pub fn begin_compaction(
-        &self,
-        storage: StorageId,
-        columns: &[ColumnNumber],
-        indexed: &[ColumnNumber],
-        thorough: bool,
-    ) -> Result<Option<Arc<[VisibleFile]>>> {
-        let files = self.files(storage)?;
-        let weights = files.iter().map(|file| Weight::of(file, columns, indexed)).collect::<Result<Vec<_>>>()?;
-        let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
-        *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
-        Ok(Some(files[range].into()))
+    /// returned as the statement's only writes: in the order of the goal's key if there is one, and otherwise as they are.
+    pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<Arc<[VisibleFile]>>> {
+        let listing = self.listing(storage)?;
+        let Some(chosen) = goal.choose(&listing)? else { return Ok(None) };
+        let inputs: Vec<_> = chosen.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
+        let files = inputs.iter().map(|(_, file)| file.clone()).collect();
+        let permutation = (!goal.key.is_empty()).then(PermutationBuilder::default);
+        *self.purpose.lock() = Purpose::Compaction { storage, inputs, permutation };
+        Ok(Some(files))
+    }
+
+    /// Tells a compaction that sorts which rows it writes next, by their ranks among all that it read. It uses the disk.
+    pub fn note_ranks(&self, ranks: impl IntoIterator<Item = u32>) -> Result<()> {
+        let Purpose::Compaction { permutation: Some(permutation), .. } = &mut *self.purpose.lock() else {
+            return Err(SqlError::internal("only a compaction with a key may reorder rows"));
+        };
+        ranks.into_iter().try_for_each(|rank| permutation.push(rank, self.store.permutations()))
     }
 
     /// Has this statement bundle the tiny files of earlier ones, if they have piled up. The caller must then write the
@@ -112,11 +116,12 @@ impl Statement {
         match std::mem::take(&mut *self.purpose.lock()) {
             Purpose::NewRows if tables.is_empty() => return Ok(false),
             Purpose::NewRows => {}
-            Purpose::Compaction(storage, range) => {
-                let Listing { ids, files } = self.listing(storage)?;
+            Purpose::Compaction { storage, inputs, permutation } => {
+                let rows = inputs.iter().map(|(_, file)| file.live_rows()).sum();
+                let permutation = permutation.map(|ranks| ranks.finish(rows, self.store.permutations())).transpose()?;
                 let writes = tables.entry(storage).or_default();
                 writes.read_at = Some(self.stamp.snapshot);
-                writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
+                writes.replaced = Move::plan(&inputs, &writes.added, permutation.as_ref())?;
             }
             Purpose::Bundling(crowd) => {
                 let me = self.own()?.current;
@@ -128,7 +133,9 @@ impl Statement {
         self.with_transaction(|transaction, manifest| {
             // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
             // statement instead of the commit, as they do in PostgreSQL.
-            tables.iter().try_for_each(|(storage, writes)| conflicts::check(manifest, *storage, writes))?;
+            for (storage, writes) in &tables {
+                conflicts::check(&|file| manifest.entry(*storage, file).cloned(), writes)?;
+            }
             transaction.add(current, tables);
             Ok(true)
         })

@@ -33,7 +33,9 @@ use crate::recovery::Found;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, work_lost};
-use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, quarantine};
+use crate::{
+    Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, permutation, quarantine,
+};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
@@ -45,6 +47,7 @@ pub struct Store {
     log_path: PathBuf,
     files: Arc<Files>,
     pages: Arc<PageFile>,
+    permutations: Arc<PageFile>,
     file_numbers: AtomicU32,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
@@ -118,6 +121,7 @@ impl Store {
             log_path,
             files,
             pages,
+            permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
             file_numbers: AtomicU32::new(0),
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
@@ -137,6 +141,10 @@ impl Store {
 
     pub(crate) fn pages(&self) -> &Arc<PageFile> {
         &self.pages
+    }
+
+    pub(crate) fn permutations(&self) -> &Arc<PageFile> {
+        &self.permutations
     }
 
     pub fn applied(&self) -> CommitNumber {
@@ -202,21 +210,34 @@ impl Store {
     }
 
     /// Gathers a transaction's work and queues it for the log. The caller has applied every commit that could conflict
-    /// with it, and the transaction's table locks keep others away until it ends.
+    /// with it, and the transaction's table locks keep others away until it ends. It may read the disk, if the
+    /// transaction [changes rows](Store::changes_rows).
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
-        let mut state = self.state.lock();
-        if let Some(prepared) = state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
-            return Ok(prepared.clone());
+        let state = self.state.lock();
+        if let Some(prepared) = state.prepared(txn, statements) {
+            return Ok(prepared);
         }
+        let tenure = state.tenure;
         let mut tables = state.work.get(&txn).ok_or_else(work_lost)?.writes_of(statements, |_| true)?;
+        drop(state);
         for (storage, writes) in &mut tables {
-            conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes)?;
         }
         let writes = Arc::new(WriteSet { txn, statements: statements.clone(), tables });
         writes.check_size()?;
+        let mut state = self.state.lock();
+        if let Some(prepared) = state.prepared(txn, statements) {
+            return Ok(prepared);
+        }
+        state.work.get(&txn).filter(|_| state.tenure == tenure).ok_or_else(work_lost)?.require(statements)?;
         state.record_prepared(writes.clone());
         Ok(writes)
+    }
+
+    /// Whether a transaction's unprepared work deletes or moves any row.
+    pub fn changes_rows(&self, txn: TxnId) -> bool {
+        self.state.lock().work.get(&txn).is_some_and(Transaction::changes_rows)
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -497,6 +518,10 @@ impl CommitStore for &Store {
 }
 
 impl State {
+    fn prepared(&self, txn: TxnId, statements: &RoaringBitmap) -> Option<Arc<WriteSet>> {
+        self.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements).cloned()
+    }
+
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
         self.logged.prepared.insert(writes.txn, writes.clone());
         #[cfg(feature = "next-format")]

@@ -54,6 +54,10 @@ impl Transaction {
         self.bundles.iter().flat_map(|bundle| &bundle.files).chain(unbundled)
     }
 
+    pub fn changes_rows(&self) -> bool {
+        self.unbundled.values().flatten().any(|(_, writes)| writes.changes_rows())
+    }
+
     pub fn require(&self, statements: &RoaringBitmap) -> Result<()> {
         if statements.is_subset(&self.finished) { Ok(()) } else { Err(work_lost()) }
     }

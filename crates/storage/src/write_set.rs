@@ -68,6 +68,11 @@ impl TableWrites {
         self.added.is_empty() && self.deleted.is_empty() && self.replaced.is_empty()
     }
 
+    /// Whether it deletes or moves any row.
+    pub fn changes_rows(&self) -> bool {
+        !self.deleted.is_empty() || !self.replaced.is_empty()
+    }
+
     pub fn extend(&mut self, later: &TableWrites) {
         self.read_at = self.read_at.into_iter().chain(later.read_at).min();
         self.added.extend_from_slice(&later.added);

@@ -16,6 +16,7 @@ mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod rewrites;
 mod upgrade;
 mod workload;
 

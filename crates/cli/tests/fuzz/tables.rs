@@ -89,6 +89,11 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
     let force = |file: usize| format!("SET ledgerline.force_encodings = {}", (rows + file).is_multiple_of(2));
     filling.extend((0..files).flat_map(|file| [force(file), insert(file)]));
     filling.extend(dice.maybe(50, || format!("DELETE FROM {name} WHERE id % 13 = 6 OR id BETWEEN 900 AND 1400")));
+    if (rows + files).is_multiple_of(3) {
+        let key = &columns[rows % columns.len()].sql;
+        filling.push(format!("CREATE INDEX {name}_order ON {name} ({key}, b)"));
+        filling.push(format!("CLUSTER {name} USING {name}_order"));
+    }
     // This leaves a small file beside the large ones, with a dictionary of its own or none.
     filling.extend(dice.maybe(40, || format!("UPDATE {name} SET c = c WHERE id % 41 = 3")));
     let key = || dice.pick(&columns).sql;

@@ -74,7 +74,7 @@ crate::formats! {
         #[since(V2)] 9 => indexes: Vec<Index>,
     }
 
-    struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber> }
+    struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber>, 3 => is_clustered: bool }
 
     struct TableColumn {
         0 => number: ColumnNumber,

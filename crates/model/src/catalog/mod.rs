@@ -26,7 +26,7 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 use imbl::OrdMap;
 
 use self::numbering::Newest;
-use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
+use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";
 /// The schema of a session's temporary tables is named this, and then its process id.
@@ -60,10 +60,19 @@ impl Table {
         self.partitioning.storages()
     }
 
-    /// The columns that are in some index, ascending.
+    /// The columns that an index gives Bloom filters, ascending. A number by which the rows are sorted needs none.
     pub fn indexed_columns(&self) -> Vec<ColumnNumber> {
-        let is_indexed = |number: &ColumnNumber| self.indexes.iter().any(|index| index.columns.contains(number));
-        self.columns.iter().map(|column| column.number).filter(is_indexed).collect()
+        let needs_filters = |column: &&TableColumn| {
+            let is_sorted = self.clustering_key().first() == Some(&column.number);
+            self.indexes.iter().any(|index| index.columns.contains(&column.number))
+                && !(is_sorted && matches!(column.ty.layout(), Layout::I16 | Layout::I32 | Layout::I64))
+        };
+        self.columns.iter().filter(needs_filters).map(|column| column.number).collect()
+    }
+
+    /// The columns in whose order the rows are kept. It is empty if no order has been declared.
+    pub fn clustering_key(&self) -> &[ColumnNumber] {
+        self.indexes.iter().find(|index| index.is_clustered).map_or(&[], |index| &index.columns)
     }
 
     fn validate(&self) -> Result<()> {
@@ -102,6 +111,8 @@ pub struct Index {
     pub id: ObjectId,
     pub name: String,
     pub columns: Vec<ColumnNumber>,
+    /// Whether compaction keeps the table's rows in the order of these columns. At most one index of a table is.
+    pub is_clustered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -43,7 +43,7 @@ impl Session {
         self.commit().await.map(|()| Outcome::Done("COMMIT".to_owned()))
     }
 
-    async fn commit(&mut self) -> Result<()> {
+    pub(super) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.layout_change.propose().await {
             self.roll_back();
             return Err(error);

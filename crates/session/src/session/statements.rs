@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
-use model::catalog::CatalogChange;
+use model::catalog::{CatalogChange, Table};
 use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
@@ -138,10 +138,30 @@ impl Session {
                 }
                 done("VACUUM")
             }
+            Statement::Cluster { tables, changes } => self.cluster(&tables, changes, view).await,
             Statement::Lock => self.require_block("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
             other => self.run_on_session(other).await,
         }
+    }
+
+    /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
+    /// it comes after this one's commit, and in a transaction that does more it is left to the background.
+    async fn cluster(&mut self, tables: &[Arc<Table>], changes: Vec<CatalogChange>, view: ReadView) -> Result<Outcome> {
+        let is_alone = self.status() == Status::Idle && !self.open_transaction().has_written();
+        if !changes.is_empty() {
+            self.change_catalog(&view, changes)?;
+        }
+        if is_alone {
+            let leader = view.leader.clone();
+            // Its snapshot would keep every replaced file on the disk.
+            drop(view);
+            self.commit().await?;
+            for table in tables {
+                leader.cluster(table).await?;
+            }
+        }
+        done("CLUSTER")
     }
 
     fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {

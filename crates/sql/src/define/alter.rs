@@ -107,6 +107,7 @@ impl Binder<'_> {
                 let position = column_position(table, column)?;
                 table.columns[position].default = self.define_default(&table.columns[position], default.as_ref())?;
             }
+            Alteration::ClusterOn(index) => self.cluster_on(table, index.as_deref())?,
             Alteration::DropNotNull(column) => {
                 let position = column_position(table, column)?;
                 table.columns[position].not_null = false;

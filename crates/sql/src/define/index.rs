@@ -1,7 +1,8 @@
-//! CREATE INDEX and DROP INDEX.
+//! CREATE INDEX, DROP INDEX and CLUSTER.
 //!
 //! An index is a promise that the table's files have Bloom filters on its columns. New files get them at once, and
-//! compaction rewrites the old ones. It changes no answer, so nothing waits for that.
+//! compaction rewrites the old ones. It changes no answer, so nothing waits for that. One index of a table may also
+//! declare the order in which compaction keeps its rows.
 
 use std::sync::Arc;
 
@@ -49,9 +50,45 @@ impl Binder<'_> {
             }
         };
         let mut new = Table::clone(&old);
-        new.indexes.push(Index { id: self.fresh_object(), name, columns: numbers });
+        new.indexes.push(Index { id: self.fresh_object(), name, columns: numbers, is_clustered: false });
         self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         Ok(self.defined("CREATE INDEX"))
+    }
+
+    pub fn cluster(&mut self, table: Option<&[String]>, index: Option<&str>) -> Result<Statement> {
+        let Some(table) = table else {
+            let is_due =
+                |table: &&Arc<Table>| !table.clustering_key().is_empty() && self.catalog.owns(self.user(), table.id);
+            let tables = self.catalog.tables().filter(is_due).cloned().collect();
+            return Ok(Statement::Cluster { tables, changes: Vec::new() });
+        };
+        let old = self.table(table)?;
+        self.require_owner(old.id)?;
+        let mut new = Table::clone(&old);
+        if index.is_some() {
+            self.cluster_on(&mut new, index)?;
+        } else if old.clustering_key().is_empty() {
+            let message = format!("there is no previously clustered index for table \"{}\"", old.name.name);
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        let new = Arc::new(new);
+        if new != old {
+            self.replace(Relation::Table(old), Relation::Table(new.clone()))?;
+        }
+        Ok(Statement::Cluster { tables: vec![new], changes: std::mem::take(&mut self.changes) })
+    }
+
+    /// Makes the named index the table's only clustered one.
+    pub(super) fn cluster_on(&self, table: &mut Table, name: Option<&str>) -> Result<()> {
+        table.indexes.iter_mut().for_each(|index| index.is_clustered = Some(&*index.name) == name);
+        let Some(name) = name.filter(|_| table.clustering_key().is_empty()) else { return Ok(()) };
+        let table_name = &table.name.name;
+        Err(if self.catalog.is_name_taken(&table.name.sibling(name)) {
+            SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not an index for table \"{table_name}\""))
+        } else {
+            let message = format!("index \"{name}\" for table \"{table_name}\" does not exist");
+            SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+        })
     }
 
     /// The files keep their filters until they are next rewritten.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use columnar::{FileWriter, VisibleFile};
-use ledgerline_storage::{Identity, OtherCopy, Statement, Store};
+use ledgerline_storage::{Goal, Identity, OtherCopy, Statement, Store};
 use memory::Account;
 use model::{
     Batch, ClusterId, ColumnNumber, CommitNumber, Epoch, OwnWrites, Result, SegmentId, SegmentStamp, SqlError,
@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 pub const TABLE: StorageId = StorageId(7);
 pub const IDENTITY: Identity = Identity { cluster: ClusterId(1), segment: SegmentId(0) };
+const THOROUGH: Goal = Goal { columns: &[ColumnNumber(1)], indexed: &[], key: &[], thorough: true, sort_before: None };
 
 /// Tenures name files, and so key the process's cache of footers. Tests share a process, so they share this counter.
 static NUMBERS: AtomicU64 = AtomicU64::new(1);
@@ -161,7 +162,19 @@ pub fn delete(statement: &Arc<Statement>, is_deleted: impl Fn(i64) -> bool) {
 
 /// Writes files of at most `rows_per_file`.
 pub fn compact(statement: &Arc<Statement>, rows_per_file: usize) {
-    if let Some(files) = statement.begin_compaction(TABLE, &[ColumnNumber(1)], &[], true).unwrap() {
+    if let Some(files) = statement.begin_compaction(TABLE, &THOROUGH).unwrap() {
         rows_of(files).unwrap().chunks(rows_per_file).for_each(|rows| insert(statement, rows));
+    }
+}
+
+/// Compacts a table that is kept in the order of a hash of its rows, which is unlike the order in which they came.
+pub fn sort(statement: &Arc<Statement>, rows_per_file: usize) {
+    let goal = Goal { key: &[ColumnNumber(1)], ..THOROUGH };
+    if let Some(files) = statement.begin_compaction(TABLE, &goal).unwrap() {
+        let mut ranked: Vec<(u32, i64)> = (0..).zip(rows_of(files).unwrap()).collect();
+        ranked.sort_by_key(|(_, row)| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes()));
+        let (ranks, rows): (Vec<_>, Vec<_>) = ranked.into_iter().unzip();
+        statement.note_ranks(ranks).unwrap();
+        rows.chunks(rows_per_file).for_each(|rows| insert(statement, rows));
     }
 }

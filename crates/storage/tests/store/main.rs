@@ -4,4 +4,5 @@ mod damage;
 mod folder;
 mod measurements;
 mod recovery;
+mod rewrites;
 mod snapshots;

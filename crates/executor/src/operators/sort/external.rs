@@ -63,6 +63,12 @@ impl Sorter {
         }
     }
 
+    /// Makes a sorter for work that is no part of a query. NULLs come last.
+    pub fn ascending(columns: impl IntoIterator<Item = usize>, memory: &Account) -> Self {
+        let setup = Setup { context: Default::default(), memory: memory.clone(), workers: 1, sites: 1 };
+        Self::new(columns.into_iter().map(Order::ascending).collect(), None, &setup, 1)
+    }
+
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         for piece in block::pieces(batch, BATCH_BYTES / 2) {
             let piece = self.before_threshold(piece)?;

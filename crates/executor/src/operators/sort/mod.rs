@@ -17,7 +17,8 @@ use model::{Batch, Result, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator};
 
-use self::external::{LEAST_MERGE_BYTES, LEAST_RUN_BYTES, Sorted, Sorter};
+use self::external::{LEAST_MERGE_BYTES, LEAST_RUN_BYTES};
+pub use self::external::{Sorted, Sorter};
 pub use self::merge::{MergeStep, Merger};
 pub(crate) use self::permutation::sorted_positions;
 use crate::operator::{Breaker, Reader, Setup, Writer};

@@ -204,6 +204,8 @@ impl Lowering<'_> {
             }
             AlterTableType::AtDropNotNull => Alteration::DropNotNull(name),
             AlterTableType::AtDropConstraint => Alteration::DropConstraint { name, if_exists: action.missing_ok },
+            AlterTableType::AtClusterOn => Alteration::ClusterOn(Some(name)),
+            AlterTableType::AtDropCluster => Alteration::ClusterOn(None),
             AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),
             AlterTableType::AtAddConstraint => return Err(SqlError::unsupported("ALTER TABLE ... ADD CONSTRAINT")),
             AlterTableType::AtAlterColumnType | AlterTableType::AtSetNotNull => {

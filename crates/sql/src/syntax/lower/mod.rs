@@ -89,6 +89,7 @@ impl Lowering<'_> {
             Kind::CopyStmt(copy) => self.copy(copy),
             Kind::LockStmt(lock) => utility::lock(lock),
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
+            Kind::ClusterStmt(cluster) => utility::cluster(cluster),
             // There are no sequences to restart, and no foreign keys to follow.
             Kind::TruncateStmt(truncate) => relation_names(&truncate.relations).map(Command::Truncate),
             Kind::CommentStmt(comment) => self.comment(comment),

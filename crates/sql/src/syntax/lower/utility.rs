@@ -5,8 +5,8 @@ use model::catalog::Privileges;
 use model::{LockMode, Result, SqlError};
 
 use super::{
-    Kind, Lowering, contents, items, kind, malformed, options, relation_name, relation_names, required, string,
-    strings, value_text,
+    Kind, Lowering, contents, items, kind, malformed, non_empty, options, relation_name, relation_names, required,
+    string, strings, value_text,
 };
 use crate::command::{Command, Commented, Copy, CopyRows, OptionValue};
 use crate::refusal::refuse;
@@ -97,6 +97,16 @@ pub(super) fn lock(lock: &raw::LockStmt) -> Result<Command> {
         _ => (Some(LockMode::Exclusive), changing),
     };
     Ok(Command::Lock(relation_names(&lock.relations)?, mode, privileges))
+}
+
+pub(super) fn cluster(cluster: &raw::ClusterStmt) -> Result<Command> {
+    for (name, value) in option_values(&cluster.params)? {
+        if name != "verbose" {
+            return Err(syntax_error(format!("unrecognized CLUSTER option \"{name}\"")));
+        }
+        value.boolean(&name)?;
+    }
+    Ok(Command::Cluster { table: cluster.relation.as_ref().map(relation_name), index: non_empty(&cluster.indexname) })
 }
 
 /// VACUUM or ANALYZE. Their options and column lists are checked, but change no answer.

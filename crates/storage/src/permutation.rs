@@ -1,0 +1,89 @@
+//! Remembers where a compaction that sorted its rows put each of them, so that a delete can follow its row.
+//!
+//! That takes some bytes for each row, which is too much for memory and for the log. So it lies in a temporary file of
+//! the process that sorted, for as long as a snapshot can see the replaced files. It is data that may be lost: after a
+//! restart or a failover, a transaction that would need it fails with 40001.
+
+use std::fmt;
+use std::sync::Arc;
+
+use memory::{PageFile, Pageable};
+use model::{Result, SqlError, SqlState};
+use roaring::RoaringTreemap;
+
+/// What the permutations of a copy may take in memory.
+pub(crate) const BUDGET_BYTES: usize = 256 << 10;
+const PAGE_ROWS: usize = 48 << 10;
+
+#[derive(Clone, Default)]
+pub(crate) struct Permutation {
+    /// `None` in any process but the one that sorted.
+    pages: Option<Arc<[Page]>>,
+}
+
+/// Some consecutive new rows.
+struct Page {
+    /// For each, its rank among the live rows of the replaced files, taken end to end.
+    ranks: Pageable<Vec<u32>>,
+    least: u32,
+    greatest: u32,
+}
+
+impl Permutation {
+    /// The new positions of the rows that had these ranks, or `None` if they are no longer known. May read the disk.
+    pub fn positions_of(&self, ranks: &RoaringTreemap) -> Option<RoaringTreemap> {
+        let mut positions = RoaringTreemap::new();
+        for (start, page) in (0..).step_by(PAGE_ROWS).zip(self.pages.as_deref()?) {
+            if ranks.contains(page.least.into()) || ranks.rank(page.greatest.into()) > ranks.rank(page.least.into()) {
+                let of_page = page.ranks.get().ok()?;
+                let sought = (start..).zip(of_page.iter()).filter(|(_, rank)| ranks.contains(u64::from(**rank)));
+                positions.extend(sought.map(|(position, _): (u64, _)| position));
+            }
+        }
+        (positions.len() == ranks.len()).then_some(positions)
+    }
+}
+
+impl fmt::Debug for Permutation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Permutation").field("is_known", &self.pages.is_some()).finish()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PermutationBuilder {
+    pages: Vec<Page>,
+    open: Vec<u32>,
+    rows: u64,
+    sum_of_ranks: u64,
+}
+
+impl PermutationBuilder {
+    pub fn push(&mut self, rank: u32, file: &Arc<PageFile>) -> Result<()> {
+        self.open.push(rank);
+        self.rows += 1;
+        self.sum_of_ranks += u64::from(rank);
+        if self.open.len() == PAGE_ROWS { self.close_page(file) } else { Ok(()) }
+    }
+
+    /// Fails unless it seems to have been given each of so many ranks once.
+    pub fn finish(mut self, rows: u64, file: &Arc<PageFile>) -> Result<Permutation> {
+        if self.rows != rows || self.sum_of_ranks != rows * rows.saturating_sub(1) / 2 {
+            return Err(SqlError::internal("a compaction that sorted did not keep each row once"));
+        }
+        self.close_page(file)?;
+        Ok(Permutation { pages: Some(self.pages.into()) })
+    }
+
+    fn close_page(&mut self, file: &Arc<PageFile>) -> Result<()> {
+        let ranks = std::mem::take(&mut self.open);
+        let Some((&least, &greatest)) = ranks.iter().min().zip(ranks.iter().max()) else { return Ok(()) };
+        let ranks = Pageable::new(ranks);
+        ranks.place(file, |ranks| ranks.capacity() * size_of::<u32>());
+        if !ranks.is_placed() {
+            return Err(SqlError::new(SqlState::DISK_FULL, "could not write the new order of a table's rows"));
+        }
+        self.pages.push(Page { ranks, least, greatest });
+        Ok(())
+    }
+}

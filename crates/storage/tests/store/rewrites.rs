@@ -1,0 +1,91 @@
+//! Deletes that race with rewrites which do not leave rows where they were.
+
+use std::collections::BTreeSet;
+
+use model::{CommitNumber, SqlState};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::folder::{Folder, compact, delete, insert, many_rows, sort};
+
+fn set_of(rows: Vec<i64>) -> BTreeSet<i64> {
+    let set: BTreeSet<_> = rows.iter().copied().collect();
+    assert_eq!(set.len(), rows.len(), "a row is there twice");
+    set
+}
+
+/// Rewrites and deletes begin at one time and commit at another, with anything in between.
+#[test]
+fn no_row_is_lost_or_comes_back_through_any_history() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut folder = Folder::new();
+        let mut rows = BTreeSet::new();
+        let mut compaction = None;
+        let mut deletion = None;
+        for step in 0..150 {
+            let modulus = random.random_range(1..20);
+            match (random.random_range(0..8), &mut compaction, &mut deletion) {
+                (0 | 4, None, _) => {
+                    let rewrite = if random.random_bool(0.8) { sort } else { compact };
+                    folder.run(compaction.insert(folder.begin()), |it| rewrite(it, 3 * modulus as usize)).unwrap();
+                }
+                (0 | 4, Some(_), _) => drop(folder.commit(compaction.take().unwrap()).unwrap()),
+                (1, _, None) => {
+                    let doomed: BTreeSet<_> = rows.iter().copied().filter(|row| row % 23 == modulus).collect();
+                    let (txn, doomed) = deletion.insert((folder.begin(), doomed));
+                    folder.run(txn, |it| delete(it, |row| doomed.contains(&row))).unwrap();
+                }
+                (1, _, Some(_)) => {
+                    let (txn, doomed) = deletion.take().unwrap();
+                    let has_conflict = !doomed.is_subset(&rows);
+                    assert_eq!(folder.commit(txn).is_err(), has_conflict, "seed {seed}, step {step}");
+                    rows.retain(|row| has_conflict || !doomed.contains(row));
+                }
+                (2, ..) if modulus > 8 => {
+                    folder.autocommit(|it| delete(it, |row| row % modulus == 0));
+                    rows.retain(|row| row % modulus != 0);
+                }
+                (3, None, None) => {
+                    folder.reclaim(CommitNumber(folder.store.applied().0.saturating_sub(modulus as u64)));
+                    folder = if modulus > 10 { folder.restart_after(|_| {}) } else { folder };
+                }
+                _ => {
+                    let new: Vec<_> = (0..modulus).map(|row| step * 100 + row).collect();
+                    folder.autocommit(|it| insert(it, &new));
+                    rows.extend(new);
+                }
+            }
+            assert_eq!(set_of(folder.rows()), rows, "seed {seed}, step {step}");
+        }
+    }
+}
+
+#[test]
+fn deletes_follow_a_permutation_that_is_on_the_disk() {
+    let folder = Folder::new();
+    (0..8).for_each(|seed| _ = folder.autocommit(|it| insert(it, &many_rows(seed))));
+    let mut rows = set_of(folder.rows());
+    let [mut sorting, mut late] = [(); 2].map(|()| folder.begin());
+    folder.run(&mut sorting, |it| sort(it, 70_000)).unwrap();
+    folder.autocommit(|it| delete(it, |row| row.rem_euclid(7) == 0));
+    folder.commit(sorting).unwrap();
+    folder.run(&mut late, |it| delete(it, |row| row.rem_euclid(7) == 1)).unwrap();
+    folder.commit(late).unwrap();
+    rows.retain(|row| row.rem_euclid(7) > 1);
+    assert_eq!(set_of(folder.rows()), rows);
+}
+
+#[test]
+fn a_delete_that_needs_a_forgotten_permutation_fails_rather_than_take_another_row() {
+    let folder = Folder::new();
+    folder.autocommit(|it| insert(it, &[1, 2, 3, 4]));
+    let before = folder.store.applied();
+    folder.autocommit(|it| sort(it, 10));
+    let folder = folder.restart_after(|_| {});
+    let mut late = folder.begin();
+    late.snapshot = before;
+    folder.run(&mut late, |it| delete(it, |row| row == 1)).unwrap();
+    assert_eq!(folder.commit(late).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(set_of(folder.rows()), BTreeSet::from([1, 2, 3, 4]));
+}
