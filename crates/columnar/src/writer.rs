@@ -402,7 +402,9 @@ impl Waiting {
         self.batches.push(batch);
         // Small batches are mostly overhead, and slices keep their parents alive.
         let loose = &self.batches[self.joined..];
-        if loose.len() > MAX_WAITING_BATCHES || self.loose_bytes > BLOCK_FIXED_BYTES + 2 * BATCH_BYTES {
+        if loose.len() > MAX_WAITING_BATCHES
+            || self.loose_bytes > BLOCK_FIXED_BYTES + 2 * BATCH_BYTES.max(self.string_bytes)
+        {
             let joined = Batch::concat(loose)?;
             self.joined_bytes += joined.flat_bytes();
             self.loose_bytes = 0;

@@ -14,6 +14,9 @@ use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 
 /// A piece is about this large, provided that no more than this is pushed at a time.
 pub const PIECE_BYTES: usize = 256 << 10;
+/// A piece has a cost for each column, so after one with fewer rows than this the next is [`WIDE_PIECE_BYTES`] long.
+const LEAST_PIECE_ROWS: usize = 512;
+const WIDE_PIECE_BYTES: usize = 2 * PIECE_BYTES;
 const MAX_ROW_BYTES: usize = 8 << 20;
 
 /// Cuts a stream of COPY data at row boundaries. Each batch that it returns holds one [`Piece`].
@@ -63,14 +66,17 @@ impl Splitter {
         if self.pending.len() < self.cut_at {
             return Ok(None);
         }
+        let first_line = self.line;
         let piece = self.cut(false)?;
+        let is_wide = piece.is_some() && ((self.line - first_line) as usize) < LEAST_PIECE_ROWS;
+        let least = if is_wide { WIDE_PIECE_BYTES } else { PIECE_BYTES };
         if self.pending.len() > MAX_ROW_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")
                 .detail(format!("A row of COPY data may take up to {MAX_ROW_BYTES} bytes."))
                 .hint("Look for a quote that is never closed, or split the value over several rows.")
                 .context(format!("{}, line {}", place(None, self.file.as_deref()), self.line)));
         }
-        self.cut_at = (self.pending.len() * 2).clamp(PIECE_BYTES, MAX_ROW_BYTES + 1);
+        self.cut_at = (self.pending.len() * 2).clamp(least, MAX_ROW_BYTES + 1);
         Ok(piece)
     }
 
@@ -118,7 +124,7 @@ impl Splitter {
         if end == 0 {
             return Ok(None);
         }
-        let mut rest = Vec::with_capacity(PIECE_BYTES + PIECE_BYTES / 2);
+        let mut rest = Vec::with_capacity(self.cut_at.min(WIDE_PIECE_BYTES) + PIECE_BYTES / 2);
         rest.extend_from_slice(&self.pending[end..]);
         let mut piece = std::mem::replace(&mut self.pending, rest);
         piece.truncate(end);

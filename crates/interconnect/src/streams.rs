@@ -131,12 +131,19 @@ impl MotionSender {
     /// Tells each receiver how many rows it should have, unless it knows or does not care.
     /// Call it once, after the last `send` has returned.
     pub async fn finish(&self) -> Result<()> {
-        let end = async |&to: &Site| {
-            let untold = |outflow: &mut Outflow| (!outflow.has_ended && !outflow.hung_up).then_some(outflow.rows);
-            let Some(rows) = self.with_outflow(to, untold)? else { return Ok(()) };
-            self.post(to, &self.path(to).await?, Notice::End { rows }, Bytes::new().into()).await
+        try_join_all((0..self.receivers.len()).map(|to| self.end(to))).await.map(drop)
+    }
+
+    /// Ends the stream to one receiver, as [`Self::finish`] does to all. Nothing more may be sent to it.
+    pub async fn end(&self, to: usize) -> Result<()> {
+        let to = self.receivers[to];
+        let untold = |outflow: &mut Outflow| {
+            let was_open = !std::mem::replace(&mut outflow.has_ended, true) && !outflow.hung_up;
+            outflow.has_begun = true;
+            was_open.then_some(outflow.rows)
         };
-        try_join_all(self.receivers.iter().map(end)).await.map(drop)
+        let Some(rows) = self.with_outflow(to, untold)? else { return Ok(()) };
+        self.post(to, &self.path(to).await?, Notice::End { rows }, Bytes::new().into()).await
     }
 
     /// Does what [`Self::send`] does, or [`Self::broadcast`] if `to` is `None`. The batch must own its buffers.

@@ -239,7 +239,7 @@ pub enum Rule {
     StringPrefixSort,
     /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
     HashedWindowPartitions,
-    /// Lets a motion in a large cluster borrow spare memory for larger messages.
+    /// Lets a load or a large cluster's motion borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,

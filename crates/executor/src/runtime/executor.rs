@@ -84,6 +84,7 @@ impl Executor {
             sleep,
             tuning,
             loading: phases::loading(&plan.root),
+            around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),

@@ -36,7 +36,7 @@
 
 use std::collections::HashSet;
 
-use plan::physical::{Gang, Node, NodeId, Operator};
+use plan::physical::{Gang, Motion, Node, NodeId, Operator, Routing};
 use plan::{BreakerKind, Flow};
 
 pub struct Phase<'a> {
@@ -100,6 +100,23 @@ pub fn loading(root: &Node) -> HashSet<NodeId> {
         pending.extend(node.streamed_inputs());
     }
     nodes
+}
+
+/// The motion that brings a COPY's pieces to its parsers and the one that takes their rows, if that redistributes them.
+pub fn around_parsers(root: &Node) -> HashSet<NodeId> {
+    let mut motions = HashSet::new();
+    root.visit(&mut |node| {
+        if let Operator::Motion(Motion { routing: Routing::Redistribute { .. }, .. }) = node.operator {
+            let mut below = &node.inputs[0];
+            while let Operator::Project(_) = below.operator {
+                below = &below.inputs[0];
+            }
+            if let Operator::ParseCopy(_) = below.operator {
+                motions.extend([node.id, below.inputs[0].id]);
+            }
+        }
+    });
+    motions
 }
 
 /// The motions whose first rows are of no use before their last: those that fill a sink with no `LIMIT` on the way.

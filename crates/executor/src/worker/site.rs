@@ -25,6 +25,8 @@ pub struct SiteContext {
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
     pub loading: HashSet<NodeId>,
+    /// The motions on either side of a COPY's parsers, if it does not matter which segments parse.
+    pub around_parsers: HashSet<NodeId>,
     /// The motions whose readers gain nothing by seeing some rows early.
     pub unhurried_motions: HashSet<NodeId>,
     pub streams: Streams,

@@ -31,6 +31,10 @@ const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
 const STRETCH: usize = 4;
+/// A message has a cost for each column, so a load of wide rows borrows memory until its messages have so many rows.
+const LOAD_MESSAGE_ROWS: usize = 256;
+/// The same, where only one row of the grid parses. Its buffers then mix as many rows as small ones on every segment would.
+const FEW_PARSERS_MESSAGE_ROWS: usize = 2048;
 /// A large message waits a round trip for credit. Round robin does not stop for that, since the next is for someone
 /// else.
 const ROUND_ROBIN_IN_FLIGHT: usize = 4;
@@ -54,6 +58,10 @@ struct Outlet {
     buffer_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
     uses_large_buffers: bool,
+    /// A load's buffer grows with borrowed memory while it has fewer rows and fewer bytes than these.
+    load_limits: Option<(usize, usize)>,
+    /// Whether a relay keeps all the batches that it is sent.
+    keeps_batches: bool,
     /// Whether to buffer rows narrowed, so that a message holds more of them.
     narrows: bool,
     /// Whether the input may be left unread once every receiver has hung up.
@@ -130,7 +138,14 @@ async fn send_leg(
     let is_loading = local.loading.contains(&node.id);
     let legs = if local.grid.has_relays() { 2 } else { 1 };
     let parts = if is_loading { 4 * legs } else { workers.len() };
+    let is_elastic_load = is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
+    // If every segment of a large cluster parsed, each would cut its few rows into crumbs. So the relays of the pieces do.
+    let has_few_parsers = is_elastic_load && local.grid.has_relays() && local.around_parsers.contains(&node.id);
+    let message_rows = if has_few_parsers { FEW_PARSERS_MESSAGE_ROWS } else { LOAD_MESSAGE_ROWS };
     let outlet = Arc::new(Outlet {
+        load_limits: is_elastic_load
+            .then_some((message_rows * stops.len(), STRETCH * local.tuning.motion_buffer_bytes)),
+        keeps_batches: has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin),
         sender: local.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
@@ -153,6 +168,10 @@ async fn send_leg(
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
     });
+    if outlet.keeps_batches {
+        let others = (0..outlet.receivers).filter(|stop| *stop != outlet.home);
+        try_join_all(others.map(|stop| outlet.sender.end(stop.into()))).await?;
+    }
     let start = |rows| {
         let outlet = outlet.clone();
         local.tasks.spawn(async move {
@@ -198,11 +217,21 @@ impl Outlet {
         let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows);
         let mut held = self.meter.memory.reservation();
         let mut borrowed = self.meter.memory.reservation();
+        let mut buffered_rows = 0;
         while let Some(batch) = self.next(&mut rows).await? {
+            buffered_rows += batch.rows();
             self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
             grow(&mut held, buffer.bytes().saturating_sub(borrowed.size()))?;
-            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(&mut borrowed) {
+            let is_full = match self.load_limits {
+                Some((rows, bytes)) if buffer.bytes() >= self.buffer_bytes => {
+                    let may_grow = buffered_rows < rows && buffer.bytes() < bytes && !borrowed.should_yield();
+                    !(may_grow && borrowed.try_resize(buffer.bytes()))
+                }
+                _ => buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(&mut borrowed),
+            };
+            if is_full {
                 self.flush(&mut buffer, false).await?;
+                buffered_rows = 0;
                 borrowed = self.meter.memory.reservation();
             }
         }
@@ -283,7 +312,10 @@ impl Outlet {
             };
             if is_full {
                 under_way.push(self.deliver(std::mem::take(&mut buffer), turn, false));
-                (buffered_rows, buffered_bytes, turn, due) = (0, 0, (turn + 1) % self.receivers, None);
+                (buffered_rows, buffered_bytes, due) = (0, 0, None);
+                if !self.keeps_batches {
+                    turn = (turn + 1) % self.receivers;
+                }
             } else if self.is_gather {
                 due.get_or_insert_with(|| Instant::now() + GATHER_PATIENCE);
             }
