@@ -32,6 +32,8 @@ pub struct FileSummary {
     pub is_full: bool,
     /// The columns by which compaction sorted the rows, if it did. No answer depends on it.
     pub sorted_by: Vec<ColumnNumber>,
+    /// If it is a [patch](crate::Patcher), how many of its first bytes are those of another file. Otherwise zero.
+    pub base_bytes: u64,
     pub(crate) footer: Extent,
     pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }

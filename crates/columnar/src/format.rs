@@ -23,6 +23,7 @@ model::formats! {
         3 => footer: Extent,
         4 => columns: Pageable<Vec<ColumnSummary>>,
         #[since(V2)] 5 => sorted_by: Vec<ColumnNumber>,
+        #[since(V2)] 6 => base_bytes: u64,
     }
 
     struct ColumnSummary {

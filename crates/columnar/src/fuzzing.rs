@@ -29,6 +29,7 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
         let bytes = [blocks, footer].concat();
         let summary = FileSummary {
             sorted_by: Vec::new(),
+            base_bytes: 0,
             rows,
             bytes: bytes.len() as u64,
             is_full: false,

@@ -20,7 +20,7 @@ use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
 use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
-use crate::sketch::SketchBuilder;
+use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
 use crate::zone::Zone;
 
@@ -92,6 +92,13 @@ pub struct FileWriter<W> {
     waiting: Waiting,
     sketch: SketchBuilder,
     reservation: Reservation,
+}
+
+/// What a footer and a summary say of some columns that are written already.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub columns: Vec<(ColumnSummary, ColumnIndex)>,
+    pub sketch: Sketch,
 }
 
 struct Output<W> {
@@ -214,7 +221,28 @@ impl<W: Write> FileWriter<W> {
             || self.block_starts[self.blocks()] as usize + self.waiting.rows >= self.most_rows as usize
     }
 
-    pub fn finish(mut self) -> Result<(W, FileSummary)> {
+    /// Has the file's offsets begin after so many bytes that lie elsewhere.
+    #[must_use]
+    pub(crate) fn after(mut self, base_bytes: usize) -> Self {
+        assert_eq!(self.out.written, 0, "nothing has been written");
+        self.out.written = base_bytes;
+        self
+    }
+
+    /// Writes exactly these rows as the next block, however large they are.
+    pub(crate) fn write_block(&mut self, batch: &Batch) -> Result<()> {
+        assert_eq!(self.waiting.rows, 0, "blocks are not mixed with loose rows");
+        self.waiting.push(batch.flatten()?, string_bytes(batch))?;
+        self.account()?;
+        self.encode_block()
+    }
+
+    pub fn finish(self) -> Result<(W, FileSummary)> {
+        self.finish_with(Contents::default())
+    }
+
+    /// The file also has those of the columns of `others` that it was not given itself.
+    pub(crate) fn finish_with(mut self, mut others: Contents) -> Result<(W, FileSummary)> {
         self.encode_block()?;
         self.write_group()?;
         let is_full = self.is_full();
@@ -229,22 +257,17 @@ impl<W: Write> FileWriter<W> {
             column.write_finished_dictionary(blocks, &mut self.out)?;
             column.vocabulary = column.text.vocabulary().map(|bytes| self.out.append(&bytes)).transpose()?;
         }
-        let sketch = if self.blocks() > 1 { Some(self.out.append(&self.sketch.encode()?)?) } else { None };
-        let (summaries, columns): (Vec<_>, Vec<_>) = self.columns.drain(..).map(ColumnWriter::finish).unzip();
+        others.sketch.replace_columns(self.sketch.sketch());
+        let sketch = if self.blocks() > 1 { Some(self.out.append(&others.sketch.encode()?)?) } else { None };
+        let written: Vec<_> = self.columns.drain(..).map(ColumnWriter::finish).collect();
+        others.columns.retain(|(other, _)| written.iter().all(|(own, _)| own.number != other.number));
+        let (summaries, columns): (Vec<_>, Vec<_>) = others.columns.into_iter().chain(written).unzip();
         let rows = self.block_starts[self.blocks()];
         let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
         let footer = self.out.append(&footer.encode()?)?;
-        Ok((
-            self.out.file,
-            FileSummary {
-                rows,
-                bytes: self.out.written as u64,
-                is_full,
-                sorted_by: Vec::new(),
-                footer,
-                columns: Pageable::new(summaries),
-            },
-        ))
+        let bytes = self.out.written as u64;
+        let columns = Pageable::new(summaries);
+        Ok((self.out.file, FileSummary { rows, bytes, is_full, sorted_by: Vec::new(), base_bytes: 0, footer, columns }))
     }
 
     fn blocks(&self) -> usize {

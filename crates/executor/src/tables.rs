@@ -33,4 +33,6 @@ pub trait Tables: Send + Sync {
 /// A file that is dropped unfinished is removed.
 pub trait NewFile: std::io::Write + Send {
     fn finish(self: Box<Self>, summary: FileSummary) -> Result<()>;
+    /// Puts a [patch](columnar::Patcher) in the place of the file at a position in [`Tables::files`].
+    fn finish_patch(self: Box<Self>, summary: FileSummary, position: u32, changed: RoaringBitmap) -> Result<()>;
 }

@@ -92,6 +92,8 @@ pub enum Rule {
     LimitPushdown,
     /// Computes an expression of text only for the rows that a top-N keeps.
     ProjectionAfterLimit,
+    /// Has an UPDATE read and carry only the columns that it sets, and find the others when it stores the rows.
+    PartialUpdate,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
@@ -239,6 +241,8 @@ pub enum Rule {
     StringPrefixSort,
     /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
     HashedWindowPartitions,
+    /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
+    ColumnPatches,
     /// Lets a load or a large cluster's motion borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

@@ -12,7 +12,7 @@ use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
-    Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
+    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -128,9 +128,11 @@ model::formats! {
             0 => table: TableRef,
             1 => values: Vec<(ColumnNumber, Column)>,
             2 => checks: Vec<Check>,
+            #[since(V2)] 3 => replaces: Option<Replaces>,
         },
     }
 
+    struct Replaces { 0 => row_id: Column, 1 => columns: Vec<TableColumn> }
 
     struct TableRef {
         0 => name: String,

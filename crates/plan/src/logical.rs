@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Table, TableColumn};
-use model::{ObjectId, SqlError};
+use model::{ColumnNumber, ObjectId, SqlError};
 
 use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
 
@@ -116,13 +116,23 @@ pub enum Logical {
         segment_id: Column,
         row_id: Column,
     },
-    /// Stores `values`, one for each of the table's columns, and passes its input on.
+    /// Stores `values`, one for each of the table's columns unless it `replaces` rows, and passes its input on.
     Insert {
         input: Box<Logical>,
         table: Arc<Table>,
         values: Vec<Column>,
         checks: Vec<Check>,
+        replaces: Option<Box<OldRows>>,
     },
+}
+
+/// The stored rows from which an insert takes the columns that it is not given. A `Delete` beneath it deletes them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OldRows {
+    pub segment_id: Column,
+    pub row_id: Column,
+    /// The columns that the insert's values are for, in the table's order. None decides where a row is stored.
+    pub changed: Vec<ColumnNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

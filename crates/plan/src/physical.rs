@@ -143,7 +143,16 @@ pub enum Operator {
         table: TableRef,
         values: Vec<(ColumnNumber, Column)>,
         checks: Vec<Check>,
+        replaces: Option<Replaces>,
     },
+}
+
+/// Has an `Insert` take the columns that it is not given from stored rows, which a `Delete` beneath it deletes.
+#[derive(Clone, Debug)]
+pub struct Replaces {
+    pub row_id: Column,
+    /// All of the table's.
+    pub columns: Vec<TableColumn>,
 }
 
 #[derive(Clone, Debug)]

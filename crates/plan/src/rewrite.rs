@@ -129,7 +129,11 @@ impl Logical {
         use Logical::*;
         let columns: Vec<&mut Column> = match self {
             Scan(scan) => firsts(&mut scan.columns).collect(),
-            Values { columns, .. } | Insert { values: columns, .. } => columns.iter_mut().collect(),
+            Values { columns, .. } => columns.iter_mut().collect(),
+            Insert { values, replaces, .. } => {
+                let ids = replaces.iter_mut().flat_map(|old| [&mut old.segment_id, &mut old.row_id]);
+                values.iter_mut().chain(ids).collect()
+            }
             SystemScan(scan) => firsts(&mut scan.columns).collect(),
             CopyIn(copy) => firsts(&mut copy.columns).collect(),
             Series { series, .. } => firsts(&mut series.elements).chain([&mut series.column]).collect(),

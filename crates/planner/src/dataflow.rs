@@ -83,9 +83,14 @@ pub fn read(operator: &Operator) -> ColumnSet {
             Routing::Broadcast | Routing::RoundRobin => ColumnSet::new(),
         },
         Operator::Delete { row_id, .. } => [row_id.id].into(),
-        Operator::Insert { values, checks, .. } => {
+        Operator::Insert { values, checks, replaces, .. } => {
             let checked = checks.iter().flat_map(|check| check.violated.columns());
-            values.iter().map(|(_, column)| column.id).chain(checked).collect()
+            values
+                .iter()
+                .map(|(_, column)| column.id)
+                .chain(checked)
+                .chain(replaces.iter().map(|old| old.row_id.id))
+                .collect()
         }
         Operator::Scan(_)
         | Operator::SystemScan { .. }

@@ -94,10 +94,11 @@ pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
 }
 
 pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Rewritten> {
-    let Query { root, outputs, mut columns } = query;
+    let Query { mut root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
+    rewrite::carry_only_changes(&mut root, &context.rules);
     let root = decorrelate::decorrelate(root, &wanted, &mut columns, context, options)?;
     let root = rewrite::rewrite(root, &wanted, &mut columns, context);
     Ok(Rewritten { root, outputs, columns })

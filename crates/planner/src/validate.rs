@@ -48,6 +48,10 @@ impl Validator {
                 gang != Gang::Coordinator && is_at_home(&node.inputs[0], fetch.row_id, gang),
                 "a row is fetched where it was scanned",
             ),
+            Operator::Insert { replaces: Some(old), .. } => require(
+                gang != Gang::Coordinator && is_at_home(&node.inputs[0], old.row_id, gang),
+                "a row is updated where it was scanned",
+            ),
             Operator::Scan(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }

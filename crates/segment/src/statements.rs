@@ -147,4 +147,14 @@ impl NewFile for MirroredFile {
             Ok(())
         })
     }
+
+    fn finish_patch(self: Box<Self>, summary: FileSummary, position: u32, changed: RoaringBitmap) -> Result<()> {
+        charge_to_process(|| {
+            let file = self.builder.finish_patch(summary, position, changed)?;
+            if file.inline.is_none() {
+                self.runtime.spawn(mirroring::offer(self.server, file));
+            }
+            Ok(())
+        })
+    }
 }

@@ -209,7 +209,7 @@ impl Binder<'_> {
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
         }
         let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
-        Ok((Logical::Insert { input, table: table.clone(), values, checks }, row))
+        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
     }
 
     /// Leaves the table as the level's first source, and the other FROM items after it.

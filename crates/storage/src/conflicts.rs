@@ -147,14 +147,22 @@ impl Since<'_> {
         (self.lookup)(file).filter(|entry| entry.settled_through() <= self.read_at)
     }
 
-    /// Follows rows through any number of compactions to the files that hold them now.
+    /// Follows rows through any number of compactions and patches to the files that hold them now.
     fn find_live(&self, mut sought: Rows) -> Result<Rows> {
         let mut found = Rows::new();
         while !sought.is_empty() {
             let mut moved_rows = MovedRows::default();
             while let Some((file, rows)) = sought.pop_first() {
-                let is_live = |entry: &Entry| entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(&rows));
-                match self.entry(file).filter(is_live).ok_or_else(concurrent_update)?.moved {
+                let entry = self.entry(file).ok_or_else(concurrent_update)?;
+                // A successor has its file's earlier deletes too.
+                if let Some(successor) = entry.successor.filter(|successor| successor.changed.is_disjoint(&rows)) {
+                    *sought.entry(successor.file).or_default() |= rows;
+                    continue;
+                }
+                if entry.deletes.iter().any(|(_, deleted)| !deleted.is_disjoint(&rows)) {
+                    return Err(concurrent_update());
+                }
+                match entry.moved {
                     Some(moved) if moved.permutation.is_some() && !self.follows_sorts => {}
                     Some(moved) => moved_rows.add(&moved, &rows),
                     None => *found.entry(file).or_default() |= rows,

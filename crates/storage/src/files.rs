@@ -176,7 +176,11 @@ impl Files {
     }
 
     pub(crate) fn reader(self: &Arc<Self>, record: &Arc<FileRecord>) -> Arc<dyn FileBytes> {
-        Arc::new(Reader { files: self.clone(), record: record.clone() })
+        let reader = |record: &Arc<FileRecord>| Reader { files: self.clone(), record: record.clone() };
+        match &record.base {
+            Some(base) => Arc::new(PatchReader { base: reader(base), patch: reader(record) }),
+            None => Arc::new(reader(record)),
+        }
     }
 
     fn descriptor(&self, id: FileId) -> io::Result<Arc<File>> {
@@ -330,5 +334,38 @@ impl FileBytes for Reader {
             _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))
                 .hint("`ledgerline status` shows which processes are down.")),
         }
+    }
+}
+
+/// Reads a base and its patch as one file. No read spans both.
+struct PatchReader {
+    base: Reader,
+    patch: Reader,
+}
+
+impl PatchReader {
+    fn part_at(&self, offset: u64) -> (&Reader, u64) {
+        offset.checked_sub(self.base.record.length).map_or((&self.base, offset), |offset| (&self.patch, offset))
+    }
+}
+
+impl FileBytes for PatchReader {
+    fn cache_key(&self) -> u64 {
+        self.patch.cache_key()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let (part, offset) = self.part_at(offset);
+        part.read_at(offset, buffer)
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        let (part, offset) = self.part_at(offset);
+        part.prefetch(offset, length);
+    }
+
+    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let (part, offset) = self.part_at(offset);
+        part.read_other_copy(offset, length)
     }
 }

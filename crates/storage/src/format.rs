@@ -16,7 +16,7 @@ use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
 use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
-use crate::write_set::TableWrites;
+use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, WriteSet};
 
 model::formats! {
@@ -53,6 +53,7 @@ model::formats! {
         3 => moved: Option<Box<Move>>,
         4 => settled: Option<Box<Settled>>,
         5 => deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+        #[since(V2)] 6 => successor: Option<Box<Successor>>,
     }
 
     struct Settled { 0 => through: CommitNumber, 1 => rows: Arc<SettledDeletes> }
@@ -71,13 +72,17 @@ model::formats! {
         2 => checksum: u32,
         3 => summary: Arc<FileSummary>,
         4 => inline: Option<Bytes>,
+        #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
     }
+
+    struct Successor { 0 => file: FileId, 1 => changed: Arc<RoaringBitmap> }
 
     struct TableWrites {
         0 => added: Vec<Arc<FileRecord>>,
         1 => deleted: BTreeMap<FileId, RoaringBitmap>,
         2 => replaced: BTreeMap<FileId, Move>,
         3 => read_at: Option<CommitNumber>,
+        #[since(V2)] 4 => patched: BTreeMap<FileId, Successor>,
     }
 
     struct WriteSet {

@@ -15,7 +15,7 @@ use model::{CommitNumber, StorageId, TxnId};
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::conflicts::Move;
-use crate::write_set::TableWrites;
+use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, Files, WriteSet};
 
 #[derive(Clone, Debug)]
@@ -26,6 +26,7 @@ pub(crate) struct Entry {
     pub removed: Option<CommitNumber>,
     /// Where its rows went, if it was replaced.
     pub moved: Option<Box<Move>>,
+    pub successor: Option<Box<Successor>>,
     pub settled: Option<Box<Settled>>,
     /// The deletes that are newer than `settled`, oldest first. No row appears in two of them.
     pub deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
@@ -109,9 +110,9 @@ impl Manifest {
         Some(&table.entries[table.position(file)?])
     }
 
-    /// Every file that some snapshot can see.
+    /// Every file that some snapshot can see. The base of a patch comes twice while its own entry lasts.
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
-        self.tables.values().flat_map(|table| &table.entries).map(|entry| &entry.file)
+        self.tables.values().flat_map(|table| &table.entries).flat_map(|entry| entry.file.parts())
     }
 
     pub fn listing(&mut self, storage: StorageId, snapshot: CommitNumber, files: &Arc<Files>) -> Listing {
@@ -191,7 +192,13 @@ impl Table {
         (self.last_change, self.latest) = (commit, None);
         let end = self.entries.len();
         for file in writes.added.iter().cloned() {
-            self.push(Entry { file, added: commit, removed: None, moved: None, settled: None, deletes: Vec::new() });
+            let (removed, moved, successor, settled, deletes) = Default::default();
+            self.push(Entry { file, added: commit, removed, moved, successor, settled, deletes });
+        }
+        for (file, successor) in &writes.patched {
+            if let Some(position) = self.position(*file).filter(|position| self.entries[*position].removed.is_none()) {
+                self.entries[position].successor = Some(Box::new(successor.clone()));
+            }
         }
         let mut first_replaced = end;
         for (file, moved) in &writes.replaced {

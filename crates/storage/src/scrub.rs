@@ -68,8 +68,8 @@ impl Store {
             let Some(entry) = self.entry(storage, id) else { continue };
             entry.file.summary.columns()?;
             entry.deleted_at(entry.added).load()?;
-            if entry.file.inline.is_none() && self.files().has(&entry.file) {
-                self.files().scrub(&entry.file, pace);
+            for file in entry.file.parts().filter(|file| file.inline.is_none() && self.files().has(file)) {
+                self.files().scrub(file, pace);
             }
             self.scrub_state().lock().cursor = Some(id);
         }

@@ -42,7 +42,7 @@ impl Unsettled {
     /// Gives `record` what it should pass to [`Manifest::settle`].
     pub fn settle(self, pages: &Arc<PageFile>, mut record: impl FnMut(StorageId, FileId, Settled)) -> Result<()> {
         for (storage, entry) in self.entries {
-            entry.file.summary.place(pages);
+            entry.file.parts().for_each(|file| file.summary.place(pages));
             if let Some(&(through, _)) = entry.deletes_through(self.horizon).last() {
                 let rows = Arc::new(SettledDeletes::of(&entry.deleted_at(through))?);
                 rows.place(pages);

@@ -18,7 +18,7 @@ use crate::conflicts::{self, Move};
 use crate::manifest::{Listing, Manifest};
 use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
-use crate::write_set::TableWrites;
+use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
 
 /// The largest file that may be kept in the log.
@@ -67,16 +67,17 @@ impl Statement {
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
         let mut writes = self.writes.lock();
-        for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
+        for (position, rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));
             let file = file.ok_or_else(|| SqlError::internal("a deleted row is not in the table"))?;
             if file.deleted.load()?.is_some_and(|deleted| !deleted.is_disjoint(&rows)) {
                 return Err(SqlError::internal("a row was deleted twice"));
             }
-            rows.optimize();
             let table = writes.entry(storage).or_default();
             table.read_at = Some(self.stamp.snapshot);
-            *table.deleted.entry(ids[position as usize]).or_default() |= rows;
+            let deleted = table.deleted.entry(ids[position as usize]).or_default();
+            *deleted |= rows;
+            deleted.optimize();
         }
         Ok(())
     }
@@ -149,6 +150,15 @@ impl Statement {
         self.store.with_transaction(self.stamp.epoch, self.own()?, action)
     }
 
+    /// Finds a file of the statement's listing.
+    fn record(&self, storage: StorageId, id: FileId) -> Result<Arc<FileRecord>> {
+        self.with_transaction(|transaction, manifest| {
+            let committed = manifest.entry(storage, id).map(|entry| &entry.file);
+            let record = committed.or_else(|| transaction.files().find(|file| file.id == id));
+            record.cloned().ok_or_else(conflicts::concurrent_update)
+        })
+    }
+
     fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
         VisibleFile {
             summary: file.summary.clone(),
@@ -202,25 +212,50 @@ pub struct FileBuilder {
 
 impl FileBuilder {
     /// Adds the file to the statement's writes, unless it has no rows.
-    pub fn finish(mut self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
-        if summary.rows == 0 {
-            return Ok(None);
+    pub fn finish(self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
+        (summary.rows > 0).then(|| self.publish(summary, None)).transpose()
+    }
+
+    /// Adds a [patch](columnar::Patcher) of the file at a position in [`Statement::files`], and deletes that file's rows.
+    /// The statement must hold the table's lock and have the latest snapshot, or any change to the file would conflict.
+    pub fn finish_patch(self, summary: FileSummary, position: u32, changed: RoaringBitmap) -> Result<Arc<FileRecord>> {
+        let statement = self.statement.clone();
+        let storage = self.storage;
+        let Listing { ids, files } = statement.listing(storage)?;
+        let old = statement.record(storage, ids[position as usize])?;
+        let base = old.base.clone().unwrap_or_else(|| old.clone());
+        if summary.base_bytes != base.length || summary.rows != old.summary.rows {
+            return Err(SqlError::internal("a patch does not fit its file"));
         }
+        let deleted = files[position as usize].deleted.load()?.map(Arc::unwrap_or_clone).unwrap_or_default();
+        let mut live = RoaringBitmap::new();
+        live.insert_range(0..summary.rows);
+        let record = self.publish(summary, Some(base))?;
+        statement.delete(storage, [(position, live - &deleted)].into())?;
+        let mut writes = statement.writes.lock();
+        let table = writes.entry(storage).or_default();
+        table.deleted.extend((!deleted.is_empty()).then_some((record.id, deleted)));
+        table.patched.insert(old.id, Successor { file: record.id, changed: Arc::new(changed) });
+        Ok(record)
+    }
+
+    fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.store.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
-            FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)) }
+            FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)), base }
         } else {
             let draft = self.drain()?;
-            let record = FileRecord { id, length: draft.length(), checksum: draft.checksum(), summary, inline: None };
+            let record =
+                FileRecord { id, length: draft.length(), checksum: draft.checksum(), summary, inline: None, base };
             draft.publish(id)?;
             record
         };
         let record = Arc::new(record);
         self.statement.writes.lock().entry(self.storage).or_default().added.push(record.clone());
-        Ok(Some(record))
+        Ok(record)
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

@@ -384,7 +384,8 @@ impl Store {
     fn remove_garbage(&self) {
         let present = self.files.present();
         let state = self.state.lock();
-        let mut named: Vec<_> = state.logged.manifest.files().map(|file| file.id).collect();
+        let prepared = state.logged.prepared.values().flat_map(|writes| writes.files());
+        let mut named: Vec<_> = state.logged.manifest.files().chain(prepared).map(|file| file.id).collect();
         let open = state.open.clone();
         drop(state);
         named.sort_unstable();

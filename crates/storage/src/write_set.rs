@@ -50,6 +50,25 @@ pub struct FileRecord {
     pub summary: Arc<FileSummary>,
     /// A small file lives here, in memory and in the log, so that a small commit costs one flush and no file.
     pub inline: Option<Bytes>,
+    /// For a [patch](columnar::Patcher): the file whose bytes come before its own. That one has no base.
+    pub base: Option<Arc<FileRecord>>,
+}
+
+impl FileRecord {
+    /// Itself and its base: all that a copy must have in order to read it.
+    pub fn parts(self: &Arc<Self>) -> impl Iterator<Item = &Arc<FileRecord>> {
+        self.base.iter().chain([self])
+    }
+}
+
+/// The file that took another's place by a patch, with each row where it was.
+///
+/// The patch also deletes all of the old file's rows, and that is all that a snapshot or a compaction needs to know.
+/// This lets a transaction with an older snapshot still delete those that did not change.
+#[derive(Clone, Debug)]
+pub(crate) struct Successor {
+    pub file: FileId,
+    pub changed: Arc<RoaringBitmap>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -59,6 +78,7 @@ pub(crate) struct TableWrites {
     pub deleted: BTreeMap<FileId, RoaringBitmap>,
     /// For compaction: the files whose rows, and whose place in the table's order, `added` takes.
     pub replaced: BTreeMap<FileId, Move>,
+    pub patched: BTreeMap<FileId, Successor>,
     /// The oldest snapshot in which rows were chosen to be deleted or replaced.
     pub read_at: Option<CommitNumber>,
 }
@@ -77,6 +97,17 @@ impl TableWrites {
         self.read_at = self.read_at.into_iter().chain(later.read_at).min();
         self.added.extend_from_slice(&later.added);
         self.replaced.extend(later.replaced.clone());
+        let patched = self.patched.iter().filter(|_| !later.patched.is_empty());
+        let earlier: BTreeMap<_, _> = patched.map(|(first, successor)| (successor.file, *first)).collect();
+        for (file, next) in &later.patched {
+            match earlier.get(file).and_then(|first| self.patched.get_mut(first)) {
+                Some(successor) => {
+                    successor.file = next.file;
+                    *Arc::make_mut(&mut successor.changed) |= &*next.changed;
+                }
+                None => drop(self.patched.insert(*file, next.clone())),
+            }
+        }
         for (file, rows) in &later.deleted {
             *self.deleted.entry(*file).or_default() |= rows;
         }
@@ -113,7 +144,8 @@ impl WriteSet {
             .hint("Split it, or build a new table with CREATE TABLE AS."))
     }
 
+    /// Its new files, and the bases of those that are patches.
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
-        self.tables.values().flat_map(|table| &table.added)
+        self.tables.values().flat_map(|table| &table.added).flat_map(FileRecord::parts)
     }
 }

@@ -1,10 +1,11 @@
-//! A table that is sorted again and again while it is changed, and while its hosts die.
+//! A table that is sorted and patched again and again while it is changed, and while its hosts die.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use testbed::{Cluster, Session, eventually, sqlstate};
+use model::Rule;
+use testbed::{Cluster, Session, Wire, eventually, sqlstate};
 use tokio::time::sleep;
 
 use crate::LEDGERLINE;
@@ -153,4 +154,23 @@ async fn back_dated_rows_are_put_in_order_without_being_asked() {
         eventually("compaction has sorted the rows", is_sorted).await;
         assert_eq!(session.value("SELECT count(*) FROM t WHERE day = 7").await, (loads * 100).to_string());
     }
+}
+
+#[tokio::test]
+async fn a_patched_table_is_whole_on_copies_that_were_made_from_nothing() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut session = Wire::connect(cluster.port(), "").await;
+    session.query("CREATE TABLE t (id int8, day int8, amount int8, note text) DISTRIBUTED BY (id)").await;
+    session.query(&load(0, FIRST_ROWS)).await;
+    for change in ["amount = 5 WHERE id % 3 = 0", "day = -1 WHERE id % 4 = 0"] {
+        assert!(session.rules_fired_by(&format!("UPDATE t SET {change}")).await.unwrap().contains(Rule::ColumnPatches));
+    }
+    for host in ["h0", "h1", "h2"] {
+        cluster.await_health().await.on_host(host).kill();
+        std::fs::remove_dir_all(cluster.dir().join(host)).unwrap();
+        cluster.up().await;
+    }
+    cluster.await_health().await;
+    let totals = "SELECT sum(amount) || ' ' || count(*) FILTER (WHERE day = -1) FROM t WHERE note = md5(id::text)";
+    assert_eq!(cluster.connect().await.value(totals).await, "100000 15000");
 }

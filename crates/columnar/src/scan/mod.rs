@@ -404,6 +404,16 @@ pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Ac
     Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
 }
 
+/// Makes a cursor that fetches some columns of one file. Each comes with what it reads as if the file lacks it.
+pub(crate) fn cursor_over(
+    file: &VisibleFile,
+    columns: impl Iterator<Item = (ColumnNumber, Type, Value)>,
+    memory: &Account,
+) -> Result<ScanCursor> {
+    let columns = columns.map(|(number, ty, missing)| (ty, ColumnOrigin::Stored(number, missing)));
+    Ok(Scan::unfiltered([file.clone()].into(), columns.collect(), memory)?.cursor())
+}
+
 /// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
 /// files, which must all have the same.
 pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Result<ScanCursor> {

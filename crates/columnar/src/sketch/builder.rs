@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use model::batch::flat_bytes;
-use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
+use model::{Batch, ColumnNumber, Type, Value};
 
 use super::distinct::{DistinctCounter, scramble};
 use super::{ColumnSketch, Sketch, widen};
@@ -107,11 +107,7 @@ impl SketchBuilder {
         }
     }
 
-    pub fn encode(&self) -> Result<Vec<u8>> {
-        model::codec::to_bytes(&self.sketch()).map_err(|error| SqlError::internal(error.to_string()))
-    }
-
-    pub(super) fn sketch(&self) -> Sketch {
+    pub fn sketch(&self) -> Sketch {
         let columns = self.columns.iter().map(|column| (column.number, self.column_sketch(column)));
         Sketch { rows: self.rows as f64, columns: columns.collect::<BTreeMap<_, _>>() }
     }

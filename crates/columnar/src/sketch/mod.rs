@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Batch, ColumnNumber, Result, Value};
+use model::{Batch, ColumnNumber, Result, SqlError, Value};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
@@ -81,7 +81,17 @@ impl Sketch {
         Ok(sketch)
     }
 
-    fn of_file(file: &VisibleFile) -> Result<Sketch> {
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        model::codec::to_bytes(self).map_err(|error| SqlError::internal(error.to_string()))
+    }
+
+    /// `newer` is of the same rows.
+    pub(crate) fn replace_columns(&mut self, newer: Sketch) {
+        self.rows = newer.rows;
+        self.columns.extend(newer.columns);
+    }
+
+    pub(crate) fn of_file(file: &VisibleFile) -> Result<Sketch> {
         let footer = Footer::load(file)?;
         if let Some(extent) = footer.sketch {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)

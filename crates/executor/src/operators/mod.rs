@@ -13,5 +13,6 @@ pub(crate) mod rowwise;
 pub(crate) mod seen;
 pub(crate) mod series;
 pub mod sort;
+mod update;
 pub mod window;
 pub(crate) mod write;

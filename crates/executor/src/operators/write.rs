@@ -19,11 +19,12 @@ use memory::{Account, Reservation};
 use model::catalog::PartitionIndex;
 use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, SqlState, StorageId, Type};
 use plan::logical::Check;
-use plan::physical::{Node, TableRef};
+use plan::physical::{Node, Operator, TableRef};
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
 use crate::operators::rowwise::keep;
+use crate::operators::update::Update;
 use crate::rowset::columns::{position, positions};
 use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
@@ -50,10 +51,11 @@ impl Target {
 }
 
 /// The memory guard may unwind either method, so they reach the store only through [`Tables`].
-trait Change: Send + 'static {
+pub(super) trait Change: Send + 'static {
     /// Returns the rows that were changed.
     fn apply(&mut self, batch: Batch) -> Result<Batch>;
-    fn finish(&mut self) -> Result<()>;
+    /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
+    fn finish(&mut self) -> Result<bool>;
 }
 
 fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<Rows>> {
@@ -73,37 +75,42 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
             }
             let (change, workers_left) = &mut *shared.lock().await;
             *workers_left -= 1;
-            if *workers_left == 0 { memory::refusable(|| change.finish()) } else { Ok(()) }
+            while *workers_left == 0 && !memory::refusable(|| change.finish())? {
+                output.still_working().await;
+            }
+            Ok(())
         })
     };
     Ok(input.into_iter().map(worker).collect())
 }
 
-pub fn insert(
-    node: &Node,
-    target: Target,
-    table: &TableRef,
-    values: &[(ColumnNumber, Column)],
-    checks: &[Check],
-    setup: &Setup,
-    input: Vec<Rows>,
-) -> Result<Vec<Rows>> {
+pub fn insert(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let Operator::Insert { table, values, checks, replaces } = &node.operator else {
+        return Err(SqlError::internal("not an insert"));
+    };
     let available = node.inputs[0].column_ids();
     let compile =
         |check: &Check| Ok((Evaluator::new(&check.violated, &available, &setup.context)?, check.error.clone()));
-    let columns = values.iter().map(|(number, column)| (*number, column.ty)).collect();
-    let insertion = Insertion {
-        checks: checks.iter().map(compile).collect::<Result<_>>()?,
-        values: values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?,
-        writer: TableWriter::new(target, table, columns, &setup.memory)?,
+    let mut stored: Vec<_> = values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?;
+    let sink: Box<dyn Change> = match replaces {
+        Some(replaces) => {
+            stored.push(position(replaces.row_id.id, &available)?);
+            let changed: Vec<_> = values.iter().map(|(number, _)| *number).collect();
+            Box::new(Update::new(target, table, &replaces.columns, &changed, setup)?)
+        }
+        None => {
+            let columns = values.iter().map(|(number, column)| (*number, column.ty)).collect();
+            Box::new(TableWriter::new(target, table, columns, &setup.memory)?)
+        }
     };
-    run_change(node, insertion, input)
+    run_change(node, Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink }, input)
 }
 
 struct Insertion {
     checks: Vec<(Evaluator, SqlError)>,
-    values: Vec<usize>,
-    writer: TableWriter,
+    /// The positions of the columns that the sink takes.
+    stored: Vec<usize>,
+    sink: Box<dyn Change>,
 }
 
 impl Change for Insertion {
@@ -113,16 +120,26 @@ impl Change for Insertion {
                 return Err(error.clone());
             }
         }
-        self.writer.write(&batch.project(&self.values)).map(|()| batch)
+        self.sink.apply(batch.project(&self.stored)).map(|_| batch)
     }
 
-    fn finish(&mut self) -> Result<()> {
-        self.writer.finish()
+    fn finish(&mut self) -> Result<bool> {
+        self.sink.finish()
+    }
+}
+
+impl Change for TableWriter {
+    fn apply(&mut self, batch: Batch) -> Result<Batch> {
+        self.write(&batch).map(|()| batch)
+    }
+
+    fn finish(&mut self) -> Result<bool> {
+        self.open.iter_mut().try_for_each(Appender::finish).map(|()| true)
     }
 }
 
 /// Adds each row to its partition.
-struct TableWriter {
+pub(super) struct TableWriter {
     target: Target,
     table: TableRef,
     index: PartitionIndex,
@@ -135,7 +152,12 @@ struct TableWriter {
 }
 
 impl TableWriter {
-    fn new(mut target: Target, table: &TableRef, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Result<Self> {
+    pub fn new(
+        mut target: Target,
+        table: &TableRef,
+        columns: Vec<(ColumnNumber, Type)>,
+        memory: &Account,
+    ) -> Result<Self> {
         let position = |key: &ColumnNumber| columns.iter().position(|(number, _)| number == key);
         let key = table.partitioning.key.iter().map(position).collect::<Option<_>>();
         target.options.indexed.clone_from(&table.indexed);
@@ -185,10 +207,6 @@ impl TableWriter {
         }
         self.open.push_back(appender);
         Ok(self.open.back_mut().expect("one was just added"))
-    }
-
-    fn finish(&mut self) -> Result<()> {
-        self.open.iter_mut().try_for_each(Appender::finish)
     }
 
     fn no_partition(&self) -> SqlError {
@@ -266,7 +284,13 @@ impl Change for Deletion {
         keep(batch, is_new)
     }
 
-    fn finish(&mut self) -> Result<()> {
+    fn finish(&mut self) -> Result<bool> {
+        self.hand_over().map(|()| true)
+    }
+}
+
+impl Deletion {
+    fn hand_over(&mut self) -> Result<()> {
         if self.deleted.is_empty() {
             return Ok(());
         }

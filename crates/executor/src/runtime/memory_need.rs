@@ -128,13 +128,18 @@ impl Sizer {
                 own = at_most(legs * 2 * self.motion_bytes);
                 below = motion.senders;
             }
-            Operator::Insert { table, values, .. } => {
+            Operator::Insert { table, values, replaces, .. } => {
                 let open_files = table.partitioning.partitions.len().min(crate::operators::write::MOST_OPEN_FILES);
-                let rows = self.bytes(&node.inputs[0], gang, 0);
-                own = MemoryNeed::exactly(
-                    rows.min(open_files * for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES))
-                        .max(OPERATOR_BYTES),
-                );
+                let fetched = replaces.as_ref().map_or(&[][..], |replaces| &replaces.columns);
+                let fetched_width = fetched.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
+                let rows = self.bytes(&node.inputs[0], gang, fetched_width);
+                let columns = values.len().max(fetched.len());
+                let mut most = open_files * for_columns(columns, WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES);
+                if replaces.is_some() {
+                    most += sort::minimum_memory(node);
+                }
+                let buffers = for_columns(fetched.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES);
+                own = MemoryNeed::exactly(rows.min(most).max(OPERATOR_BYTES) + buffers);
             }
             Operator::ReadParquet { copy, .. } => {
                 let pages = copy.columns.len() * PARQUET_COLUMN_BYTES;

@@ -166,9 +166,7 @@ impl Run {
             Operator::Delete { table, row_id } => {
                 write::delete(node, write::Target::new(&self.local)?, table, *row_id, &setup, input(0)?)
             }
-            Operator::Insert { table, values, checks } => {
-                write::insert(node, write::Target::new(&self.local)?, table, values, checks, &setup, input(0)?)
-            }
+            Operator::Insert { .. } => write::insert(node, write::Target::new(&self.local)?, &setup, input(0)?),
         }
     }
 

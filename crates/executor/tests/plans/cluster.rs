@@ -168,6 +168,10 @@ impl NewFile for File {
         });
         Ok(())
     }
+
+    fn finish_patch(self: Box<Self>, _: FileSummary, _: u32, _: RoaringBitmap) -> Result<()> {
+        unreachable!("patches are tested with a real store")
+    }
 }
 
 impl FileBytes for File {

@@ -19,7 +19,7 @@ fn insert(input: Node, checks: Vec<Check>) -> Node {
 
 pub fn insert_into(table: TableRef, input: Node, checks: Vec<Check>) -> Node {
     let values = vec![(ColumnNumber(0), input.columns[0])];
-    over(input, Operator::Insert { table, values, checks })
+    over(input, Operator::Insert { table, values, checks, replaces: None })
 }
 
 fn scan(filter: Option<RuntimeFilterId>) -> Node {

@@ -12,8 +12,8 @@ use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table};
 use model::{Result, Rule, SqlError, Type, Value};
-use plan::logical::{Check, Logical};
-use plan::physical::{HotKeys, Operator};
+use plan::logical::{Check, Logical, OldRows};
+use plan::physical::{HotKeys, Operator, Replaces};
 
 use super::Planner;
 use super::leaves::table_ref;
@@ -51,10 +51,44 @@ impl Planner<'_> {
             };
             let rows = path.rows;
             let cost = cost::write(self.volume(&path, width));
-            let insert = Operator::Insert { table: table_ref(table), values: values.clone(), checks: checks.clone() };
+            let insert = Operator::Insert {
+                table: table_ref(table),
+                values: values.clone(),
+                checks: checks.clone(),
+                replaces: None,
+            };
             let path = path.then(insert, rows, cost);
             candidates.push(if table.distribution == Distribution::Replicated { self.one_copy(path) } else { path });
         }
+        Ok(Choices::new(profile, candidates))
+    }
+
+    /// The new version of each row stays on the segment that deleted the old one.
+    pub(super) fn update(
+        &mut self,
+        input: Logical,
+        table: &Table,
+        values: &[Column],
+        checks: &[Check],
+        old: &OldRows,
+    ) -> Result<Choices> {
+        let Choices { profile, paths } = self.plan(input)?;
+        let width = profile.width_of(ids(values));
+        let update = Operator::Insert {
+            table: table_ref(table),
+            values: old.changed.iter().copied().zip(values.iter().copied()).collect(),
+            checks: checks.to_vec(),
+            replaces: Some(Replaces { row_id: old.row_id, columns: table.columns.clone() }),
+        };
+        let place = |path: Path| {
+            let path =
+                if follows_delete(&path) { path } else { self.send_to_named_segment(path, old.segment_id, width) };
+            let rows = path.rows;
+            let whole_row = width * table.columns.len() as f64 / values.len() as f64;
+            let cost = cost::write(self.volume(&path, whole_row));
+            path.then(update.clone(), rows, cost)
+        };
+        let candidates = paths.into_iter().map(place).collect();
         Ok(Choices::new(profile, candidates))
     }
 
@@ -110,6 +144,14 @@ impl Planner<'_> {
             return Err(SqlError::unsupported(what).hint("Select the rows' keys into a temporary table first."));
         }
         Ok(Choices::new(profile, candidates))
+    }
+}
+
+/// Whether the rows are still where they were deleted.
+fn follows_delete(path: &Path) -> bool {
+    match path.operator {
+        Operator::Project(_) => follows_delete(&path.inputs[0]),
+        _ => matches!(path.operator, Operator::Delete { .. }),
     }
 }
 

@@ -13,6 +13,7 @@ mod pushdown;
 mod set_operations;
 mod sum_offsets;
 mod sums;
+mod updates;
 
 use expr::{Column, Context, Expr};
 use model::Rule;
@@ -23,6 +24,7 @@ pub use aggregates::{Combination, combine, expand_postponed, is_postponed};
 pub use outer_joins::full_to_left;
 pub use prune::prune;
 pub use pushdown::Pushdown;
+pub use updates::carry_only_changes;
 
 use crate::scalar::ColumnSet;
 use crate::subquery_joins::is_subquery;

@@ -99,7 +99,10 @@ impl Pruner<'_> {
                 return [seed, step].into_iter().for_each(|(input, own)| self.prune(input, ids(own)));
             }
             Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
-            Logical::Insert { values, .. } => wanted.extend(ids(values)),
+            Logical::Insert { values, replaces, .. } => {
+                wanted.extend(ids(values));
+                wanted.extend(replaces.iter().flat_map(|old| [old.segment_id.id, old.row_id.id]));
+            }
             Logical::GroupingSets { keys, aggregates, .. } => {
                 aggregates.retain(|(column, _)| wanted.contains(&column.id));
                 wanted = keys.iter().map(|(_, grouped)| grouped.id).collect();

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
 use model::catalog::{CatalogChange, Table};
-use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use model::{QueryId, Result, Rule, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
@@ -75,7 +75,12 @@ impl Session {
     }
 
     fn dispatch(&mut self, query: Query, view: ReadView) -> Dispatch {
-        let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
+        let mut disabled = self.settings.disabled_rules();
+        if self.transaction.as_ref().is_some_and(|transaction| transaction.isolation == Isolation::RepeatableRead) {
+            // A patch from an old snapshot would conflict with a change to any row of its file.
+            disabled.insert(Rule::ColumnPatches);
+        }
+        let context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
         let record = self.record_query(view.leader.next_query_id());
         Dispatch {
             dispatcher: self.warehouse.dispatcher.clone(),

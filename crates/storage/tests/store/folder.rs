@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use columnar::{FileWriter, VisibleFile};
+use columnar::{Changes, FileWriter, PatchPlan, Patcher, VisibleFile, WriteOptions};
 use ledgerline_storage::{Goal, Identity, OtherCopy, Statement, Store};
 use memory::Account;
+use model::catalog::TableColumn;
 use model::{
     Batch, ClusterId, ColumnNumber, CommitNumber, Epoch, OwnWrites, Result, SegmentId, SegmentStamp, SqlError,
 };
@@ -176,5 +177,42 @@ pub fn sort(statement: &Arc<Statement>, rows_per_file: usize) {
         let (ranks, rows): (Vec<_>, Vec<_>) = ranked.into_iter().unzip();
         statement.note_ranks(ranks).unwrap();
         rows.chunks(rows_per_file).for_each(|rows| insert(statement, rows));
+    }
+}
+
+/// Gives new values to some rows, by patching each file that has one.
+pub fn patch(statement: &Arc<Statement>, new_value: impl Fn(i64) -> Option<i64>) {
+    let memory = Account::standalone(64 << 20);
+    let mut options = WriteOptions::default();
+    options.encodings.is_forced = true;
+    let column = [TableColumn {
+        number: ColumnNumber(1),
+        name: "value".to_owned(),
+        ty: Type::Int8,
+        second_digits: None,
+        not_null: false,
+        default: None,
+        missing: Value::Null,
+    }];
+    for (position, file) in (0..).zip(statement.files(TABLE).unwrap().iter()) {
+        let all = rows_of([VisibleFile { deleted: Default::default(), ..file.clone() }].into()).unwrap();
+        let deleted = file.deleted.load().unwrap().unwrap_or_default();
+        let live = (0..).zip(all).filter(|(row, _)| !deleted.contains(*row));
+        let mut changes: BTreeMap<u32, i64> = live.filter_map(|(row, value)| Some((row, new_value(value)?))).collect();
+        let changed: RoaringBitmap = changes.keys().collect();
+        if changed.is_empty() {
+            continue;
+        }
+        let plan = PatchPlan::new(file, &column, Changes::default(), &options, &memory).unwrap().unwrap();
+        let mut patcher = Patcher::new(plan, statement.create_file(TABLE).unwrap(), &options, &memory).unwrap();
+        while let Some(end) = patcher.block_end() {
+            let later = changes.split_off(&end);
+            let values: Vec<_> = changes.values().map(|value| vec![Value::Int((*value).into())]).collect();
+            patcher.change(changes.into_keys(), &Batch::from_rows(&[Type::Int8.layout()], &values)).unwrap();
+            patcher.write_block().unwrap();
+            changes = later;
+        }
+        let (builder, summary) = patcher.finish().unwrap();
+        builder.finish_patch(summary, position, changed).unwrap();
     }
 }

@@ -1,4 +1,4 @@
-//! Deletes that race with rewrites which do not leave rows where they were.
+//! Deletes that race with sorts and with patches.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use model::{CommitNumber, SqlState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::folder::{Folder, compact, delete, insert, many_rows, sort};
+use crate::folder::{Folder, compact, delete, insert, many_rows, patch, sort};
 
 fn set_of(rows: Vec<i64>) -> BTreeSet<i64> {
     let set: BTreeSet<_> = rows.iter().copied().collect();
@@ -25,7 +25,7 @@ fn no_row_is_lost_or_comes_back_through_any_history() {
         let mut deletion = None;
         for step in 0..150 {
             let modulus = random.random_range(1..20);
-            match (random.random_range(0..8), &mut compaction, &mut deletion) {
+            match (random.random_range(0..10), &mut compaction, &mut deletion) {
                 (0 | 4, None, _) => {
                     let rewrite = if random.random_bool(0.8) { sort } else { compact };
                     folder.run(compaction.insert(folder.begin()), |it| rewrite(it, 3 * modulus as usize)).unwrap();
@@ -49,6 +49,19 @@ fn no_row_is_lost_or_comes_back_through_any_history() {
                 (3, None, None) => {
                     folder.reclaim(CommitNumber(folder.store.applied().0.saturating_sub(modulus as u64)));
                     folder = if modulus > 10 { folder.restart_after(|_| {}) } else { folder };
+                }
+                (5 | 6, ..) => {
+                    let mut txn = folder.begin();
+                    for remainder in 0..random.random_range(1..4) {
+                        let new_value = |row: i64| (row % 31 == modulus + remainder).then_some(row + 1_000_000);
+                        folder.run(&mut txn, |it| patch(it, new_value)).unwrap();
+                        rows = rows.into_iter().map(|row| new_value(row).unwrap_or(row)).collect();
+                        if random.random_bool(0.3) {
+                            folder.run(&mut txn, |it| delete(it, |row| row % 37 == modulus)).unwrap();
+                            rows.retain(|row| row % 37 != modulus);
+                        }
+                    }
+                    folder.commit(txn).unwrap();
                 }
                 _ => {
                     let new: Vec<_> = (0..modulus).map(|row| step * 100 + row).collect();
@@ -79,13 +92,34 @@ fn deletes_follow_a_permutation_that_is_on_the_disk() {
 #[test]
 fn a_delete_that_needs_a_forgotten_permutation_fails_rather_than_take_another_row() {
     let folder = Folder::new();
-    folder.autocommit(|it| insert(it, &[1, 2, 3, 4]));
+    let rows = many_rows(1);
+    folder.autocommit(|it| insert(it, &rows));
     let before = folder.store.applied();
-    folder.autocommit(|it| sort(it, 10));
+    folder.autocommit(|it| sort(it, rows.len()));
     let folder = folder.restart_after(|_| {});
     let mut late = folder.begin();
     late.snapshot = before;
-    folder.run(&mut late, |it| delete(it, |row| row == 1)).unwrap();
+    folder.run(&mut late, |it| delete(it, |row| row == rows[1])).unwrap();
     assert_eq!(folder.commit(late).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
-    assert_eq!(set_of(folder.rows()), BTreeSet::from([1, 2, 3, 4]));
+    assert_eq!(set_of(folder.rows()), set_of(rows));
+}
+
+#[test]
+fn a_base_is_kept_and_missed_for_as_long_as_a_patch_needs_it() {
+    let folder = Folder::new();
+    let rows = many_rows(1);
+    folder.autocommit(|it| insert(it, &rows));
+    let [base] = folder.data_files().try_into().unwrap();
+    folder.autocommit(|it| patch(it, |row| (row == rows[0]).then_some(0)));
+    folder.reclaim(folder.autocommit(|it| patch(it, |row| (row == rows[1]).then_some(1))));
+    assert_eq!(folder.data_files().len(), 2, "the base and the second patch");
+    let folder = folder.restart_after(|_| {});
+    assert_eq!(folder.rows(), [&[0, 1], &rows[2..]].concat());
+
+    let bytes = std::fs::read(&base).unwrap();
+    let folder = folder.restart_after(|_| std::fs::remove_file(&base).unwrap());
+    assert_eq!(folder.store.census().missing, 1);
+    let folder = folder.restart_after(|_| std::fs::write(&base, bytes).unwrap());
+    folder.reclaim(folder.autocommit(|it| delete(it, |_| true)));
+    assert!(folder.data_files().is_empty());
 }
