@@ -1,4 +1,7 @@
 //! A file's index of blocks, and the process's cache of those that were used lately.
+//!
+//! A wide table's footer is large, and most scans want a few of its columns. So the cache keeps only the columns of a
+//! large footer that have been asked for, and reads the footer again when another is.
 
 use std::sync::Arc;
 
@@ -18,6 +21,8 @@ use crate::{FileSummary, VisibleFile};
 
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
+/// A footer up to this size is cached whole.
+const SMALL_FOOTER_BYTES: u32 = 16 << 10;
 
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
@@ -25,6 +30,14 @@ pub(crate) struct Footer {
     /// The block index of each column, in the same order as the columns of the file's summary.
     pub columns: Vec<ColumnIndex>,
     /// Where the file's sketch is. A file of one block has no sketch, since reading its rows is nearly as cheap.
+    pub sketch: Option<Extent>,
+}
+
+/// A footer as it is cached, which may lack the columns that nobody asked for.
+pub(crate) struct PartialFooter {
+    pub block_starts: Vec<u32>,
+    /// In the order of their positions among the file's columns.
+    columns: Vec<(usize, ColumnIndex)>,
     pub sketch: Option<Extent>,
 }
 
@@ -67,29 +80,12 @@ impl Footer {
         self.block_starts.len() - 1
     }
 
-    pub fn block_rows(&self, block: usize) -> u32 {
-        self.block_starts[block + 1] - self.block_starts[block]
-    }
-
     /// A footer begins with a format version, which covers the whole file.
     pub fn encode(&self) -> Result<Vec<u8>> {
         let failed = |error: codec::CodecError| SqlError::internal(error.to_string());
         let mut bytes = codec::to_bytes(&version::active()).map_err(failed)?;
         codec::append(self, &mut bytes).map_err(failed)?;
         Ok(bytes)
-    }
-
-    pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
-        memory::charge_to_process(|| CACHE.lock().get(cache_key(file)))
-    }
-
-    pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
-        if let Some(footer) = Footer::cached(file) {
-            return Ok(footer);
-        }
-        let footer = Arc::new(memory::charge_to_process(|| Footer::read(file))?);
-        memory::charge_to_process(|| CACHE.lock().insert(cache_key(file), footer.clone()));
-        Ok(footer)
     }
 
     pub fn read(file: &VisibleFile) -> Result<Footer> {
@@ -128,9 +124,59 @@ impl Footer {
         version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
         codec::from_bytes(body).map_err(invalid)
     }
+}
+
+impl PartialFooter {
+    /// `wanted` are positions among the file's columns.
+    pub fn cached(file: &VisibleFile, wanted: &[Option<usize>]) -> Option<Arc<PartialFooter>> {
+        memory::charge_to_process(|| CACHE.lock().get(cache_key(file))).filter(|footer| footer.has_all(wanted))
+    }
+
+    pub fn load(file: &VisibleFile, wanted: &[Option<usize>]) -> Result<Arc<PartialFooter>> {
+        memory::charge_to_process(|| {
+            let cached = CACHE.lock().get(cache_key(file));
+            if let Some(footer) = cached.as_ref().filter(|footer| footer.has_all(wanted)) {
+                return Ok(footer.clone());
+            }
+            let Footer { block_starts, columns, sketch } = Footer::read(file)?;
+            let mut is_kept = vec![file.summary.footer.length <= SMALL_FOOTER_BYTES; columns.len()];
+            let known = cached.iter().flat_map(|footer| &footer.columns).map(|(position, _)| position);
+            known.chain(wanted.iter().flatten()).for_each(|&position| is_kept[position] = true);
+            let mut columns: Vec<_> =
+                columns.into_iter().enumerate().filter(|(position, _)| is_kept[*position]).collect();
+            columns.shrink_to_fit();
+            let footer = Arc::new(PartialFooter { block_starts, columns, sketch });
+            CACHE.lock().insert(cache_key(file), footer.clone());
+            Ok(footer)
+        })
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.block_starts.len() - 1
+    }
+
+    pub fn block_rows(&self, block: usize) -> u32 {
+        self.block_starts[block + 1] - self.block_starts[block]
+    }
+
+    pub fn column(&self, position: usize) -> &ColumnIndex {
+        self.find(position).expect("a column was asked for when its footer was loaded")
+    }
+
+    fn find(&self, position: usize) -> Option<&ColumnIndex> {
+        let at = match self.columns.get(position) {
+            Some((found, _)) if *found == position => position,
+            _ => self.columns.binary_search_by_key(&position, |(position, _)| *position).ok()?,
+        };
+        Some(&self.columns[at].1)
+    }
+
+    fn has_all(&self, wanted: &[Option<usize>]) -> bool {
+        wanted.iter().flatten().all(|&position| self.find(position).is_some())
+    }
 
     fn held_bytes(&self) -> usize {
-        let column = |column: &ColumnIndex| {
+        let column = |(_, column): &(usize, ColumnIndex)| {
             size_of::<ColumnIndex>()
                 + column.blocks.capacity() * size_of::<BlockEntry>()
                 + column.dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size())
@@ -156,13 +202,13 @@ static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
 /// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
 #[derive(Default)]
 struct Cache {
-    young: HashMap<CacheKey, Arc<Footer>>,
+    young: HashMap<CacheKey, Arc<PartialFooter>>,
     young_bytes: usize,
-    old: HashMap<CacheKey, Arc<Footer>>,
+    old: HashMap<CacheKey, Arc<PartialFooter>>,
 }
 
 impl Cache {
-    fn get(&mut self, key: CacheKey) -> Option<Arc<Footer>> {
+    fn get(&mut self, key: CacheKey) -> Option<Arc<PartialFooter>> {
         if let Some(footer) = self.young.get(&key) {
             return Some(footer.clone());
         }
@@ -171,13 +217,14 @@ impl Cache {
         Some(footer)
     }
 
-    fn insert(&mut self, key: CacheKey, footer: Arc<Footer>) {
+    fn insert(&mut self, key: CacheKey, footer: Arc<PartialFooter>) {
         let bytes = footer.held_bytes();
         if self.young_bytes + bytes > CACHE_BYTES / 2 {
             self.old = std::mem::take(&mut self.young);
             self.young_bytes = 0;
         }
         self.young_bytes += bytes;
-        self.young.insert(key, footer);
+        let replaced = self.young.insert(key, footer);
+        self.young_bytes -= replaced.map_or(0, |replaced| replaced.held_bytes());
     }
 }

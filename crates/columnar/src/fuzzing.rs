@@ -65,7 +65,7 @@ fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
 
 /// Looks a few values up in the file's Bloom filters.
 pub fn probe_filters(file: &VisibleFile) -> Result<()> {
-    let footer = Footer::load(file)?;
+    let footer = Footer::read(file)?;
     let mut is_candidate = vec![true; footer.blocks()];
     let mut stripes = footer.columns.iter().flat_map(|column| &column.bloom_stripes);
     stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, &[0, 1, 2, 3], &mut is_candidate))

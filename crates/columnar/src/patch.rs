@@ -49,6 +49,7 @@ pub struct Changes {
 /// A patch that is worth making.
 pub struct PatchPlan {
     file: VisibleFile,
+    footer: Footer,
     /// The changed columns, and then the others of any earlier patch, with what each reads as if the file lacks it.
     columns: Vec<(ColumnNumber, Type, Value)>,
     held: Reservation,
@@ -69,7 +70,7 @@ impl PatchPlan {
         if !is_forced && (summary.bytes < LEAST_FILE_BYTES || most_bytes < summary.footer.length.into()) {
             return Ok(None);
         }
-        let footer = Footer::load(file)?;
+        let footer = Footer::read(file)?;
         let mut columns: Vec<_> =
             changed.iter().map(|column| (column.number, column.ty, column.missing.clone())).collect();
         let mut stored_bytes = 0;
@@ -101,7 +102,7 @@ impl PatchPlan {
         } else if !held.try_resize(needed) {
             return Ok(None);
         }
-        Ok(Some(PatchPlan { file: file.clone(), columns, held }))
+        Ok(Some(PatchPlan { file: file.clone(), footer, columns, held }))
     }
 }
 
@@ -116,7 +117,7 @@ fn bytes_of(index: &ColumnIndex) -> u64 {
 
 /// Once decoded.
 fn largest_block_bytes(index: &ColumnIndex, ty: Type, footer: &Footer) -> usize {
-    let rows = (0..footer.blocks()).map(|block| footer.block_rows(block) as usize).max().unwrap_or(0);
+    let rows = footer.block_starts.windows(2).map(|ends| (ends[1] - ends[0]) as usize).max().unwrap_or(0);
     if let Some(width) = ty.layout().width() {
         return width * rows;
     }
@@ -129,7 +130,6 @@ fn largest_block_bytes(index: &ColumnIndex, ty: Type, footer: &Footer) -> usize 
 /// Writes a patch one block at a time.
 pub struct Patcher<W> {
     plan: PatchPlan,
-    footer: Footer,
     old_values: ScanCursor,
     writer: FileWriter<W>,
     /// The next to be written.
@@ -144,7 +144,6 @@ impl<W: Write> Patcher<W> {
         let columns: Vec<_> = plan.columns.iter().map(|(number, ty, _)| (*number, *ty)).collect();
         let writer = FileWriter::with_options(out, &columns, options, memory)?;
         Ok(Patcher {
-            footer: Footer::read(&plan.file)?,
             old_values: cursor_over(&plan.file, plan.columns.iter().cloned(), memory)?,
             writer: writer.after(base_bytes(&plan.file.summary) as usize),
             block: 0,
@@ -156,7 +155,7 @@ impl<W: Write> Patcher<W> {
 
     /// The first row after the next block, or `None` if all the blocks are written.
     pub fn block_end(&self) -> Option<u32> {
-        self.footer.block_starts.get(self.block + 1).copied()
+        self.plan.footer.block_starts.get(self.block + 1).copied()
     }
 
     /// Takes the values of the changed columns for some more rows of the next block.
@@ -167,7 +166,7 @@ impl<W: Write> Patcher<W> {
     }
 
     pub fn write_block(&mut self) -> Result<()> {
-        let rows = self.footer.block_starts[self.block]..self.footer.block_starts[self.block + 1];
+        let rows = self.plan.footer.block_starts[self.block]..self.plan.footer.block_starts[self.block + 1];
         let changed_rows = std::mem::take(&mut self.changed_rows);
         let new_values = std::mem::take(&mut self.new_values);
         if !changed_rows.is_sorted_by(|a, b| a < b)
@@ -200,10 +199,10 @@ impl<W: Write> Patcher<W> {
 
     pub fn finish(self) -> Result<(W, FileSummary)> {
         assert_eq!(self.block_end(), None, "every block has been written");
-        let PatchPlan { file, columns: patched, held: _held } = self.plan;
+        let PatchPlan { file, footer, columns: patched, held: _held } = self.plan;
         let old = &file.summary;
-        let sketch = if self.footer.sketch.is_some() { Sketch::of_file(&file)? } else { Sketch::default() };
-        let columns = old.columns.get()?.iter().cloned().zip(self.footer.columns).collect();
+        let sketch = if footer.sketch.is_some() { Sketch::of_file(&file)? } else { Sketch::default() };
+        let columns = old.columns.get()?.iter().cloned().zip(footer.columns).collect();
         let (out, summary) = self.writer.finish_with(Contents { columns, sketch })?;
         let keeps_order = patched.iter().all(|(number, ..)| !old.sorted_by.contains(number));
         let sorted_by = if keeps_order { old.sorted_by.clone() } else { Vec::new() };

@@ -24,7 +24,7 @@ use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::{MORSEL_BLOCKS, Morsel, Origin, Scan};
 use crate::encoding::{Dictionary, TokenDecoder};
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::writer::LARGE_BLOCK_BYTES;
 use crate::zone::Verdict;
 
@@ -153,8 +153,8 @@ impl ScanCursor {
             Some(morsel) => morsel,
             None => {
                 self.columns.iter_mut().for_each(|column| column.reader.forget());
-                let footer = Footer::load(&self.scan.files[file])?;
                 let stored = self.scan.stored_positions(&self.scan.files[file])?;
+                let footer = PartialFooter::load(&self.scan.files[file], &stored)?;
                 Morsel { file, footer, stored, deleted: None, blocks: Vec::new() }
             }
         };
@@ -189,7 +189,7 @@ impl ScanCursor {
         let blocks = || morsel.blocks.iter().map(|&block| block as usize);
         let rows = blocks().map(|block| morsel.footer.block_rows(block) as usize).max().unwrap_or(0);
         let column = |(stored, (ty, _)): (&Option<usize>, &(model::Type, _))| {
-            let index = stored.map(|position| &morsel.footer.columns[position]);
+            let index = stored.map(|position| morsel.footer.column(position));
             let entries = index.map(|index| &index.blocks);
             let lengths =
                 || entries.into_iter().flat_map(|all| blocks().map(|block| all[block].extent.length as usize));
@@ -248,7 +248,7 @@ impl ScanCursor {
 impl Morsel {
     /// The total length of the strings that some of the scan's columns have in a block, as far as the footer says.
     fn string_bytes(&self, columns: impl Iterator<Item = usize>, block: usize) -> usize {
-        let of_column = |column: usize| self.footer.columns[self.stored[column]?].string_bytes.get(block).copied();
+        let of_column = |column: usize| self.footer.column(self.stored[column]?).string_bytes.get(block).copied();
         columns.filter_map(of_column).map(|bytes| bytes as usize).sum()
     }
 }
@@ -267,7 +267,7 @@ impl Place<'_> {
     }
 
     fn file_zone(&self, position: usize) -> crate::zone::Zone {
-        self.morsel.footer.columns[position].blocks[self.block as usize].zone
+        self.morsel.footer.column(position).blocks[self.block as usize].zone
     }
 
     /// The live rows that are in the range and pass the filters.

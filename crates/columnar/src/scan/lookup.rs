@@ -6,7 +6,7 @@ use model::{Result, Value};
 use super::prune::bare_column;
 use crate::VisibleFile;
 use crate::bloom::member;
-use crate::footer::{ColumnIndex, Footer};
+use crate::footer::{ColumnIndex, PartialFooter};
 
 /// With more values than this, too many blocks would pass by chance.
 const MOST_VALUES: usize = 64;
@@ -57,13 +57,13 @@ impl Lookup {
     pub fn rule_out(
         &self,
         file: &VisibleFile,
-        footer: &Footer,
+        footer: &PartialFooter,
         stored: &[Option<usize>],
         is_candidate: &mut [bool],
     ) -> Result<()> {
         match self {
             Lookup::Members { column, members } => {
-                let index: Option<&ColumnIndex> = stored[*column].map(|position| &footer.columns[position]);
+                let index: Option<&ColumnIndex> = stored[*column].map(|position| footer.column(position));
                 let mut stripes = index.into_iter().flat_map(|index| &index.bloom_stripes);
                 stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, members, is_candidate))
             }

@@ -42,7 +42,7 @@ pub use top_n::TopN;
 pub use totals::Total;
 
 use crate::file::ColumnSummary;
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::zone::{Verdict, Zone};
 use crate::{KeyFilter, VisibleFile, deleted};
 
@@ -124,7 +124,7 @@ struct QueuedFile {
 /// Some blocks of one file.
 struct Morsel {
     file: usize,
-    footer: Arc<Footer>,
+    footer: Arc<PartialFooter>,
     /// For each of the scan's columns, its position among the file's if it is there.
     stored: Vec<Option<usize>>,
     deleted: Option<Arc<RoaringBitmap>>,
@@ -216,7 +216,7 @@ impl Scan {
         let stored = self.positions_among(&columns)?;
         let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
         // Knowing early that a look-up needs one block saves starting workers for it.
-        if let Some(footer) = (verdict == Verdict::Unknown).then(|| Footer::cached(file)).flatten() {
+        if let Some(footer) = (verdict == Verdict::Unknown).then(|| PartialFooter::cached(file, &stored)).flatten() {
             self.choose_blocks(&mut queued, &footer, &stored);
         }
         Ok((verdict != Verdict::NoRow).then_some(queued))
@@ -252,8 +252,8 @@ impl Scan {
         }
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
-        let footer = Footer::load(file)?;
         let stored = self.stored_positions(file)?;
+        let footer = PartialFooter::load(file, &stored)?;
         let before_pruning = queued.rows;
         self.choose_blocks(queued, &footer, &stored);
         if !std::mem::replace(&mut queued.is_probed, true) && self.lookup.is_some() {
@@ -305,7 +305,7 @@ impl Scan {
         Ok(last.insert(loaded).rows.clone())
     }
 
-    fn choose_blocks(&self, queued: &mut QueuedFile, footer: &Footer, stored: &[Option<usize>]) {
+    fn choose_blocks(&self, queued: &mut QueuedFile, footer: &PartialFooter, stored: &[Option<usize>]) {
         if queued.blocks.is_none() {
             let mut blocks = self.possible_blocks(footer, stored);
             self.order_by_promise(&mut blocks, footer, stored);
@@ -314,9 +314,9 @@ impl Scan {
         }
     }
 
-    fn possible_blocks(&self, footer: &Footer, stored: &[Option<usize>]) -> Vec<u32> {
+    fn possible_blocks(&self, footer: &PartialFooter, stored: &[Option<usize>]) -> Vec<u32> {
         let possible = |&block: &usize| {
-            let zone = |column: usize| footer.columns[column].blocks[block].zone;
+            let zone = |column: usize| footer.column(column).blocks[block].zone;
             self.judge(stored, footer.block_rows(block), zone) != Verdict::NoRow
         };
         (0..footer.blocks()).filter(possible).map(|block| block as u32).collect()
@@ -326,7 +326,7 @@ impl Scan {
     fn probe(
         &self,
         file: &VisibleFile,
-        footer: &Footer,
+        footer: &PartialFooter,
         stored: &[Option<usize>],
         mut blocks: Vec<u32>,
     ) -> Result<Vec<u32>> {
@@ -393,7 +393,7 @@ impl Scan {
     }
 }
 
-fn rows_of(footer: &Footer, blocks: &[u32]) -> u64 {
+fn rows_of(footer: &PartialFooter, blocks: &[u32]) -> u64 {
     blocks.iter().map(|&block| u64::from(footer.block_rows(block as usize))).sum()
 }
 

@@ -19,7 +19,7 @@ use model::Result;
 use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
 /// A range has about this many rows, so that they are grouped or sorted in the second cache.
@@ -93,12 +93,12 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
     let mut blocks = Vec::new();
     for queued in &scan.queue.lock().files {
         let file = &scan.files[queued.position];
-        let footer = Footer::load(file)?;
         let stored = scan.stored_positions(file)?;
+        let footer = PartialFooter::load(file, &stored)?;
         let possible = scan.probe(file, &footer, &stored, scan.possible_blocks(&footer, &stored))?;
         blocks.extend(possible.into_iter().map(|block| {
             let rows = footer.block_rows(block as usize);
-            let zone = |position: usize| footer.columns[position].blocks[block as usize].zone;
+            let zone = |position: usize| footer.column(position).blocks[block as usize].zone;
             Block {
                 address: BlockAddress { file: queued.position as u32, block },
                 rows: u64::from(rows).max(LEAST_BLOCK_ROWS),
@@ -160,8 +160,8 @@ impl KeyRange {
         let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(|address| address.file == file).count();
         let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
         let visible = &scan.files[file as usize];
-        let footer = Footer::load(visible)?;
         let stored = scan.stored_positions(visible)?;
+        let footer = PartialFooter::load(visible, &stored)?;
         Ok(Some(Morsel { file: file as usize, footer, stored, deleted: scan.deleted_in(file as usize)?, blocks }))
     }
 

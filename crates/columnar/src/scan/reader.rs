@@ -10,7 +10,7 @@ use model::{Layout, Result};
 use crate::VisibleFile;
 use crate::encoding::{Dictionary, EncodedBlock, SLACK, Tables, TokenDecoder, ill_formed};
 use crate::file::Extent;
-use crate::footer::{BlockEntry, Footer};
+use crate::footer::{BlockEntry, PartialFooter};
 
 /// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
 const CACHED_READ: (Duration, u32) = (Duration::from_micros(50), 128 << 10);
@@ -54,7 +54,7 @@ impl BlockReader {
     pub fn read_alone<'a>(
         &'a mut self,
         file: &'a VisibleFile,
-        footer: &'a Footer,
+        footer: &'a PartialFooter,
         column: (usize, Layout),
         block: u32,
     ) -> Result<EncodedBlock<'a>> {
@@ -65,12 +65,12 @@ impl BlockReader {
     pub fn read<'a>(
         &'a mut self,
         file: &'a VisibleFile,
-        footer: &'a Footer,
+        footer: &'a PartialFooter,
         (column, layout): (usize, Layout),
         block: u32,
         ahead: Ahead,
     ) -> Result<EncodedBlock<'a>> {
-        let index = &footer.columns[column];
+        let index = footer.column(column);
         let entry = index.blocks[block as usize];
         let extent = entry.extent;
         if extent.length > 0 && self.last != Some(block) {

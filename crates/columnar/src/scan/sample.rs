@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use model::Result;
 
 use super::{Queue, QueuedFile, Scan, rows_of};
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 
 impl Scan {
     /// Keeps up to `blocks` evenly spaced blocks, of which the first is `offset` of the way through its share of the rows.
@@ -23,8 +23,9 @@ impl Scan {
             let rows = queued.rows as f64;
             while point < rows {
                 let file = &self.files[queued.position];
-                let footer = Footer::load(file)?;
-                self.choose_blocks(&mut queued, &footer, &self.stored_positions(file)?);
+                let stored = self.stored_positions(file)?;
+                let footer = PartialFooter::load(file, &stored)?;
+                self.choose_blocks(&mut queued, &footer, &stored);
                 population += spacing * queued.rows as f64 / rows;
                 let possible = queued.blocks.get_or_insert_default();
                 if let Some(&block) = possible.get((point / rows * possible.len() as f64) as usize) {

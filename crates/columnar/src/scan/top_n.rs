@@ -17,7 +17,7 @@ use model::{Result, Rule};
 use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, QueuedFile, Scan};
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
 /// The most rows for which keys are remembered.
@@ -88,10 +88,10 @@ impl Scan {
     }
 
     /// Puts the most promising blocks first. They stay in runs, so that a column's blocks are still read together.
-    pub(super) fn order_by_promise(&self, blocks: &mut Vec<u32>, footer: &Footer, stored: &[Option<usize>]) {
+    pub(super) fn order_by_promise(&self, blocks: &mut Vec<u32>, footer: &PartialFooter, stored: &[Option<usize>]) {
         let Some(top_n) = self.top_n.get() else { return };
         let best_rank = |&block: &u32| {
-            let zone = |column: usize| footer.columns[column].blocks[block as usize].zone;
+            let zone = |column: usize| footer.column(column).blocks[block as usize].zone;
             top_n.best_rank(self.zone(stored, top_n.column, footer.block_rows(block as usize), zone))
         };
         let mut runs: Vec<_> = blocks.chunks(MORSEL_BLOCKS).collect();

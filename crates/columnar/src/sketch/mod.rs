@@ -19,7 +19,7 @@ pub(crate) use distinct::scramble;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::scan::BlockReader;
 use crate::zone::{order_key, value_of_key};
 
@@ -92,13 +92,13 @@ impl Sketch {
     }
 
     pub(crate) fn of_file(file: &VisibleFile) -> Result<Sketch> {
-        let footer = Footer::load(file)?;
-        if let Some(extent) = footer.sketch {
+        if let Some(extent) = PartialFooter::load(file, &[])?.sketch {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| error.into_sql_error("invalid statistics in a table's file"));
         }
         let mut reader = BlockReader::default();
         let stored = file.summary.columns()?;
+        let footer = PartialFooter::load(file, &(0..stored.len()).map(Some).collect::<Vec<_>>())?;
         let column = |column| reader.read_alone(file, &footer, column, 0)?.decode(None);
         let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;

@@ -99,6 +99,21 @@ fn unique_strings_with_long_common_parts_take_zstd() {
     assert!(Query::of(&NUMBERED_TEXT).rows(&files).unwrap() == rows);
 }
 
+#[test]
+fn a_long_string_that_a_few_neighbours_share_is_stored_once() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut parent = 0;
+    let rows = numbered_text(20_000, |_| {
+        parent += 1;
+        letters(if rng.random_bool(0.25) { parent - parent.min(rng.random_range(1..900)) } else { parent }, 200)
+    });
+    let files = [write(&NUMBERED_TEXT, &rows).0];
+    let without = write_with(&NUMBERED_TEXT, &rows, Encodings { block_repeats: false, ..Encodings::default() }).0;
+    assert!(100 * files[0].summary.bytes < 90 * without.summary.bytes);
+    assert_eq!(one_row(12_345).rows(&files).unwrap(), rows[12_345..=12_345]);
+    assert!(Query::of(&NUMBERED_TEXT).rows(&files).unwrap() == rows);
+}
+
 /// The first column is a number, the second is long, and the other 118 repeat to different degrees.
 fn wide_table() -> (Vec<Type>, Vec<Row>) {
     let text = |row: u64, column: u64| match column {
@@ -108,6 +123,21 @@ fn wide_table() -> (Vec<Type>, Vec<Row>) {
     let texts = |row: u64| (1..120).map(move |column| Value::Text(text(row, column)));
     let rows = (0..6000).map(|row| [Value::Int((row % 10).into())].into_iter().chain(texts(row)).collect());
     ([vec![Type::Int4], vec![Type::Text; 119]].concat(), rows.collect())
+}
+
+#[test]
+fn a_few_columns_of_many_wide_files_are_scanned_again_without_reading_their_footers() {
+    let (types, rows) = wide_table();
+    let written: Vec<_> = (0..60).map(|_| write(&types, &rows[..1500])).collect();
+    let files: Vec<_> = written.iter().map(|(file, _)| file.clone()).collect();
+    let bytes_read = || written.iter().map(|(_, copies)| copies.bytes_read.load(Relaxed)).sum::<u64>();
+    let narrow = Query::of(&types[..1]);
+    narrow.rows(&files).unwrap();
+    let first = bytes_read();
+    assert!(first > 16 << 20, "whole footers would fit in the cache: {first}");
+    narrow.rows(&files).unwrap();
+    assert!(bytes_read() - first < first / 4);
+    assert!(Query::of(&types).rows(&files[..1]).unwrap() == rows[..1500]);
 }
 
 #[test]
