@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use model::catalog::Table;
-use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, StatementNumber, StorageId, TxnId};
+use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, TxnId};
 use protocol::Compact;
 use roaring::RoaringBitmap;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +22,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const TABLES_AT_ONCE: usize = 4;
 /// A compaction that is stuck behind a long UPDATE gives up, rather than hold its snapshot and its place.
 const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// A sort whose temporary files do not fit would otherwise fill the disk again every second.
+const REST_AFTER_FULL_DISK: Duration = Duration::from_secs(600);
 /// Keeps VACUUM from chasing a table that is being written for ever.
 const MOST_ROUNDS: usize = 64;
 const THE_STATEMENT: StatementNumber = StatementNumber(0);
@@ -95,6 +97,7 @@ impl Leader {
             (dropped(table), table.indexes.iter().map(|index| (index.id, index.is_clustered)).collect::<Vec<_>>())
         };
         let mut rewritten = HashMap::new();
+        let mut resting = HashMap::new();
         loop {
             tokio::time::sleep(INTERVAL).await;
             let catalog = self.applied().state.catalog().clone();
@@ -105,23 +108,28 @@ impl Leader {
                     rewritten.remove(&table.id);
                 }
             }
+            resting.retain(|_, since: &mut Instant| since.elapsed() < REST_AFTER_FULL_DISK);
             for table in catalog.tables().filter(|table| dropped(table) > 0 || !table.indexes.is_empty()) {
-                if rewritten.get(&table.id) != Some(&shape(table)) && self.compact_each_partition(table).await {
-                    rewritten.insert(table.id, shape(table));
+                if rewritten.get(&table.id) == Some(&shape(table)) || resting.contains_key(&table.id) {
+                    continue;
+                }
+                match self.compact_each_partition(table).await {
+                    Ok(true) => drop(rewritten.insert(table.id, shape(table))),
+                    Err(error) if error.state == SqlState::DISK_FULL => drop(resting.insert(table.id, Instant::now())),
+                    Ok(false) | Err(_) => {}
                 }
             }
         }
     }
 
     /// Returns whether none had anything left to rewrite.
-    async fn compact_each_partition(self: &Arc<Self>, table: &Table) -> bool {
+    async fn compact_each_partition(self: &Arc<Self>, table: &Table) -> Result<bool> {
         let segments = segments_of(table);
         let mut is_done = true;
         for storage in table.storages() {
-            let rewritten = self.compact_once(table.id, storage, &segments, Effort::Background).await;
-            is_done &= rewritten.is_ok_and(|rewritten| rewritten.is_empty());
+            is_done &= self.compact_once(table.id, storage, &segments, Effort::Background).await?.is_empty();
         }
-        is_done
+        Ok(is_done)
     }
 
     async fn compact_in_background(

@@ -182,10 +182,8 @@ mod tests {
             table.load((0..FULL_FILE_KEYS).map(|_| random.random_range(0..1 << 40)));
             table.compact(false);
         }
-        println!("background {} {}", table.rewrites_of_a_row(), table.depth());
         assert!(table.rewrites_of_a_row() < 8.0 && table.depth() <= 20);
         table.compact(true);
-        println!("cluster {} {}", table.rewrites_of_a_row(), table.depth());
         assert!(table.rewrites_of_a_row() < 14.0 && table.depth() == 1);
     }
 
@@ -199,7 +197,6 @@ mod tests {
             table.load((0..3).map(|_| random.random_range(0..day << 20)));
             table.compact(false);
         }
-        println!("late {} {}", table.rewrites_of_a_row(), table.depth());
         assert!(table.rewrites_of_a_row() < 1.5 && table.depth() <= 15);
     }
 

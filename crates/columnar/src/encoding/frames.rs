@@ -94,9 +94,17 @@ pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &m
     let frame_rows = frame_bytes.map_or(FRAME_ROWS, |bytes| rows.div_ceil(strings.all().len().div_ceil(bytes).max(1)));
     let mut frames = Vec::new();
     let mut sizes = Vec::new();
-    for start in (0..rows).step_by(frame_rows) {
+    let frame_at = |start: usize| strings.span(start.min(rows), rows.min(start + frame_rows));
+    let mut next_frame = Vec::new();
+    for (number, start) in (0..rows).step_by(frame_rows).enumerate() {
         let before = frames.len();
-        codec.compress(strings.span(start, rows.min(start + frame_rows)), &mut frames);
+        match &mut codec {
+            Codec::Tokens(encoder) if number % 2 == 0 => {
+                encoder.compress_pair([frame_at(start), frame_at(start + frame_rows)], [&mut frames, &mut next_frame]);
+            }
+            Codec::Tokens(_) => frames.append(&mut next_frame),
+            codec => codec.compress(frame_at(start), &mut frames),
+        }
         sizes.push((frames.len() - before) as i64);
         if frame_bytes.is_none() {
             put_varint(frames.len() as u64, out);

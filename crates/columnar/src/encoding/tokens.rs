@@ -17,7 +17,12 @@ pub(super) const TRAINING_BYTES: usize = 256 << 10;
 const TRAINING_ROUNDS: usize = 8;
 /// A pair that is rarer than this in the sample is likely to be there by chance.
 const LEAST_PAIR_COUNT: u32 = 3;
+/// A token of up to this many bytes fits in one word with its length.
+const SHORT_BYTES: usize = 7;
+const SLOT_BITS: u32 = 16;
 const BUCKET_BITS: u32 = 13;
+/// The most that four codes stand for.
+const GROUP_BYTES: usize = 4 * TOKEN_BYTES;
 
 /// The two halves of each token from 256 on.
 pub(crate) struct Vocabulary {
@@ -110,7 +115,6 @@ impl TokenDecoder {
 
     /// Appends exactly `length` bytes, or fails. Frames that lie end to end may be passed as one.
     pub fn decompress(&self, codes: &[u8], length: usize, out: &mut Vec<u8>) -> Option<()> {
-        const GROUP_BYTES: usize = 4 * TOKEN_BYTES;
         out.reserve(length + GROUP_BYTES);
         let target = out.spare_capacity_mut().as_mut_ptr();
         let mut written = 0;
@@ -137,13 +141,17 @@ impl TokenDecoder {
 }
 
 /// Finds the longest token at a place in a text.
+///
+/// Each short prefix is looked up without a branch, since a search that stops early is mispredicted for every token.
 pub(crate) struct TokenEncoder {
-    /// The tokens of three bytes or more, by the hash of their first three, and within that the longest first.
+    /// The code of a short token, by the hash of its key. Of two that collide, the later is never used.
+    slots: Box<[u16; 1 << SLOT_BITS]>,
+    /// Each short token's key, by its code.
+    keys: Box<[u64; TOKENS]>,
+    /// The other tokens, by the hash of their first eight bytes, and within that the longest first.
     long: Vec<LongToken>,
     /// Where each hash's tokens begin in `long`.
     buckets: Vec<u16>,
-    /// For each two bytes, their token or else the first one's.
-    short: Vec<u16>,
 }
 
 #[derive(Clone, Copy)]
@@ -153,22 +161,36 @@ struct LongToken {
     length: u8,
 }
 
+/// The first so many bytes, with their number in the top byte.
+fn key_of(bytes: u128, length: usize) -> u64 {
+    bytes as u64 & ((1 << (8 * length)) - 1) | (length as u64) << 56
+}
+
+fn hash(word: u64, bits: u32) -> usize {
+    (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize
+}
+
 fn bucket_of(bytes: u128) -> usize {
-    ((bytes as u32 & 0xff_ffff).wrapping_mul(0x9e37_79b1) >> (32 - BUCKET_BITS)) as usize
+    hash(bytes as u64, BUCKET_BITS)
 }
 
 impl TokenEncoder {
-    pub const HELD_BYTES: usize = TOKENS * size_of::<LongToken>() + (2 << BUCKET_BITS) + (2 << 16);
+    pub const HELD_BYTES: usize = TOKENS * (8 + size_of::<LongToken>()) + (2 << BUCKET_BITS) + (2 << SLOT_BITS);
 
     pub fn new(vocabulary: &Vocabulary) -> TokenEncoder {
         let TokenDecoder { bytes, lengths } =
             TokenDecoder::new(&vocabulary.to_bytes()).expect("a new vocabulary is well formed");
-        let mut short: Vec<u16> = (0..=u16::MAX).map(|two| two & 0xff).collect();
+        let mut slots = vec![0; 1 << SLOT_BITS];
+        let mut keys = vec![0; TOKENS];
         let mut long = Vec::new();
-        for (code, (&bytes, &length)) in (0..).zip(bytes.iter().zip(lengths.iter())) {
-            match length {
+        // The commonest tokens were learned first, and are put in last.
+        for (code, (&bytes, &length)) in (0..TOKENS as u16).zip(bytes.iter().zip(lengths.iter())).rev() {
+            match usize::from(length) {
                 ..=1 => {}
-                2 => short[bytes as usize] = code,
+                length @ ..=SHORT_BYTES => {
+                    keys[usize::from(code)] = key_of(bytes, length);
+                    slots[hash(key_of(bytes, length), SLOT_BITS)] = code;
+                }
                 _ => long.push(LongToken { bytes, code, length }),
             }
         }
@@ -176,21 +198,51 @@ impl TokenEncoder {
         let buckets = (0..=1 << BUCKET_BITS)
             .map(|bucket| long.partition_point(|token| bucket_of(token.bytes) < bucket) as u16)
             .collect();
-        TokenEncoder { long, buckets, short }
+        let slots = slots.try_into().expect("it has a place for each hash");
+        TokenEncoder { slots, keys: keys.try_into().expect("it has a place for each code"), long, buckets }
     }
 
-    #[inline]
+    /// Only the first `left` bytes of `next` count, and one at least.
+    #[inline(always)]
     fn longest(&self, next: u128, left: usize) -> (u16, usize) {
+        let mut best = u32::from(next as u8) | 1 << 16;
+        for length in 2..=SHORT_BYTES {
+            let key = key_of(next, length);
+            let code = self.slots[hash(key, SLOT_BITS)];
+            let is_match = (self.keys[usize::from(code) % TOKENS] == key) & (length <= left);
+            best = std::hint::select_unpredictable(is_match, u32::from(code) | (length as u32) << 16, best);
+        }
         let bucket = bucket_of(next);
-        let candidates = &self.long[self.buckets[bucket].into()..self.buckets[bucket + 1].into()];
-        for token in candidates {
+        for token in &self.long[self.buckets[bucket].into()..self.buckets[bucket + 1].into()] {
             let common = ((token.bytes ^ next).trailing_zeros() / 8) as usize;
             if common.min(left) >= token.length.into() {
                 return (token.code, token.length.into());
             }
         }
-        let code = if left > 1 { self.short[usize::from(next as u16)] } else { (next as u8).into() };
-        (code, 1 + usize::from(code > 0xff))
+        (best as u16, (best >> 16) as usize)
+    }
+
+    /// Takes a token off a text that has room for the longest.
+    #[inline(always)]
+    fn take_code(&self, text: &mut &[u8]) -> u64 {
+        let next = *text.first_chunk().expect("the caller has checked");
+        let (code, length) = self.longest(u128::from_le_bytes(next), TOKEN_BYTES);
+        *text = &text[length..];
+        code.into()
+    }
+
+    /// Compresses two texts in step, because each token must wait for the length of the one before it.
+    pub fn compress_pair(&self, mut texts: [&[u8]; 2], outs: [&mut Vec<u8>; 2]) {
+        while texts[0].len().min(texts[1].len()) >= GROUP_BYTES {
+            let mut words = [0; 2];
+            for shift in [0, 12, 24, 36] {
+                words[0] |= self.take_code(&mut texts[0]) << shift;
+                words[1] |= self.take_code(&mut texts[1]) << shift;
+            }
+            outs[0].extend_from_slice(&words[0].to_le_bytes()[..6]);
+            outs[1].extend_from_slice(&words[1].to_le_bytes()[..6]);
+        }
+        texts.into_iter().zip(outs).for_each(|(text, out)| self.compress(text, out));
     }
 
     pub fn compress(&self, mut text: &[u8], out: &mut Vec<u8>) {
@@ -229,6 +281,11 @@ mod tests {
             let mut codes = Vec::new();
             frames.iter().for_each(|frame| encoder.compress(frame, &mut codes));
             let text = frames.concat();
+            let halves: [&[u8]; 2] = text.split_at(text.len() / 3).into();
+            let [mut first, mut second, mut one_by_one] = Default::default();
+            encoder.compress_pair(halves, [&mut first, &mut second]);
+            halves.iter().for_each(|half| encoder.compress(half, &mut one_by_one));
+            assert_eq!([first, second].concat(), one_by_one);
             let decoder = TokenDecoder::new(&vocabulary.to_bytes()).unwrap();
             let mut decoded = Vec::new();
             decoder.decompress(&codes, text.len(), &mut decoded).unwrap();

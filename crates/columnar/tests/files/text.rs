@@ -127,8 +127,11 @@ fn wide_table() -> (Vec<Type>, Vec<Row>) {
 
 #[test]
 fn a_few_columns_of_many_wide_files_are_scanned_again_without_reading_their_footers() {
-    let (types, rows) = wide_table();
-    let written: Vec<_> = (0..60).map(|_| write(&types, &rows[..1500])).collect();
+    // Each column has a dictionary of 24 KB in the footer.
+    let types = [vec![Type::Int4], vec![Type::Text; 20]].concat();
+    let texts = |row: u64| (0..20).map(move |column| Value::Text(letters(row % 120 + (column << 32), 200)));
+    let rows: Vec<Row> = (0..360).map(|row| [Value::Int(row.into())].into_iter().chain(texts(row)).collect()).collect();
+    let written: Vec<_> = (0..50).map(|_| write(&types, &rows)).collect();
     let files: Vec<_> = written.iter().map(|(file, _)| file.clone()).collect();
     let bytes_read = || written.iter().map(|(_, copies)| copies.bytes_read.load(Relaxed)).sum::<u64>();
     let narrow = Query::of(&types[..1]);
@@ -137,7 +140,7 @@ fn a_few_columns_of_many_wide_files_are_scanned_again_without_reading_their_foot
     assert!(first > 16 << 20, "whole footers would fit in the cache: {first}");
     narrow.rows(&files).unwrap();
     assert!(bytes_read() - first < first / 4);
-    assert!(Query::of(&types).rows(&files[..1]).unwrap() == rows[..1500]);
+    assert!(Query::of(&types).rows(&files[..1]).unwrap() == rows);
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn an_update_that_keeps_the_key_moves_nothing() {
     insta::assert_snapshot!(freight().explain(sql), @"
     Gather Motion 1:1  (stage 1 on segment 0)
       ->  Aggregate
-            ->  Insert on shipment
+            ->  Update on shipment
                   ->  Project
                         ->  Delete on shipment
                               ->  Scan on shipment
