@@ -75,6 +75,24 @@ async fn copy_from_client(session: &Session, sql: &str, data: &str) -> Result<u6
 }
 
 #[tokio::test]
+async fn with_relays_a_few_segments_parse_and_every_row_reaches_its_own() {
+    let (_cluster, session, folder) = cluster_with_folder(4, 2).await;
+    let long: String = (100_000..102_000).map(|id| format!("{id},{}\n", format!("{id:x}").repeat(600))).collect();
+    let rows = csv(0..100_000) + &long;
+    write(&folder, "rows.csv", &rows);
+    session.run("CREATE TABLE placed AS SELECT generate_series(0::int8, 101999) AS id DISTRIBUTED BY (id)").await;
+    // The grid's last row is short, and each statement picks its row at random.
+    session.run("SET ledgerline.grid_width = 3").await;
+    for _ in 0..4 {
+        copy_from_client(&session, "COPY t FROM STDIN CSV", &rows).await.unwrap();
+        session.run("COPY t FROM 'rows.csv' CSV").await;
+    }
+    assert_eq!(session.value(TALLY).await, "816000|102000|0|101999");
+    let in_place = "SELECT count(*) FROM t JOIN placed p USING (id) WHERE t.gp_segment_id = p.gp_segment_id";
+    assert_eq!(session.value(in_place).await, "816000");
+}
+
+#[tokio::test]
 async fn directories_and_globs_are_loaded_once_in_order_and_in_one_transaction() {
     let (cluster, session, folder) = cluster_with_folder(3, 2).await;
     for part in 0..12 {

@@ -338,16 +338,16 @@ SELECT id FROM dim ORDER BY name OFFSET 3;
 SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
 -- does not fire: partial_limit
 SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
-CREATE TABLE parcel AS SELECT id, d, md5(id::text) AS code FROM fact DISTRIBUTED BY (id);
+CREATE TABLE revised AS SELECT id, d, md5(id::text) AS code FROM fact DISTRIBUTED BY (id);
 -- fires: partial_update
-UPDATE parcel SET d = id % 7 WHERE id < 9 RETURNING *;
+UPDATE revised SET d = id % 7 WHERE id < 9 RETURNING *;
 -- The row may belong on another segment.
 -- does not fire: partial_update
-UPDATE parcel SET id = abs(id) WHERE id < 9 RETURNING *;
+UPDATE revised SET id = abs(id) WHERE id < 9 RETURNING *;
 -- fires: column_patches
-UPDATE parcel SET d = id % 7 WHERE id % 10 = 0;
+UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
-UPDATE parcel SET d = id % 7 WHERE id = 11;
+UPDATE revised SET d = id % 7 WHERE id = 11;
 -- fires: late_materialization
 SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
 -- Every row survives.
