@@ -296,7 +296,7 @@ impl<W: Write> FileWriter<W> {
             column.encode(&plain, &mut self.context)?;
             dictionary_bytes += column.text.dictionary_bytes();
             column.write_finished_dictionary(number, &mut self.out)?;
-            self.sketch.count(position, &plain);
+            self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
             column.bloom.take_if(|bloom| bloom.is_due_for_trial() && !bloom.is_worthwhile(distinct));
         }

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
+use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Value};
 
 use crate::strings::Strings;
@@ -111,7 +112,8 @@ pub(crate) fn order_keys(array: &dyn Array) -> Cow<'_, [i64]> {
         Layout::Interval => {
             map::<IntervalMonthDayNanoType>(array, |value| saturate(Interval::unpack(value).comparable()))
         }
-        Layout::Text | Layout::Bytes => Strings::map(array, prefix_key).into(),
+        Layout::Text if TextDictionary::of(array).is_some() => Strings::map(array, prefix_key).into(),
+        Layout::Text | Layout::Bytes => prefix_keys(Strings::of(array)).into(),
     }
 }
 
@@ -139,6 +141,18 @@ fn flip_negative(bits: i64) -> i64 {
 fn numeric_key(value: Numeric) -> i64 {
     // What lies under a NULL may have any scale.
     10i128.checked_pow(value.scale.into()).map_or(0, |unit| saturate(value.mantissa / unit))
+}
+
+/// Reads eight bytes wherever the buffer has them, and masks those of the next strings, so that no branch depends on a length.
+fn prefix_keys(strings: Strings) -> Vec<i64> {
+    let key = |ends: &[i32]| {
+        let length = (ends[1] - ends[0]) as usize;
+        let rest = &strings.bytes[ends[0] as usize..];
+        let Some(word) = rest.first_chunk() else { return prefix_key(&rest[..length]) };
+        let beyond = u64::MAX.unbounded_shr(8 * length.min(8) as u32);
+        (u64::from_be_bytes(*word) & !beyond) as i64 ^ i64::MIN
+    };
+    strings.offsets.windows(2).map(key).collect()
 }
 
 fn prefix_key(bytes: &[u8]) -> i64 {

@@ -32,6 +32,8 @@ const FORCED_PAGE_ENTRIES: usize = 5;
 const MOST_BLOCK_BYTES: usize = crate::writer::LARGE_BLOCK_BYTES + MOST_PAGED_BYTES;
 /// Fewer repeats than this in a block say nothing about the number of distinct values.
 const LEAST_REPEATS: usize = 4;
+/// A dictionary this small stays in the processor's cache.
+const CACHED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct DictionaryLimits {
@@ -89,8 +91,13 @@ impl DictionaryBuilder {
         Strings { offsets: &self.offsets, bytes: &self.bytes }
     }
 
-    fn entries(&self) -> usize {
+    pub fn entries(&self) -> usize {
         self.offsets.len() - 1
+    }
+
+    /// The entries from one on.
+    pub fn entries_from(&self, first: usize) -> Strings<'_> {
+        Strings { offsets: &self.offsets[first..], bytes: &self.bytes }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -138,6 +145,11 @@ impl DictionaryBuilder {
         let guess = |&hash: &u64| self.codes.find(hash, |_| true).copied();
         let guesses: Vec<Option<u16>> = hashes.iter().map(guess).collect();
         let known = self.strings();
+        // The checks branch on the strings' lengths, which would keep their misses from overlapping.
+        let first_byte = |&code: &u16| known.bytes.get(known.offsets[usize::from(code)] as usize).copied();
+        if known.bytes.len() > CACHED_BYTES {
+            std::hint::black_box(guesses.iter().flatten().filter_map(first_byte).fold(0, u8::wrapping_add));
+        }
         let check = |(&row, guess): (&usize, Option<u16>)| {
             guess.filter(|&code| are_equal(known.get(code.into()), strings.get(row)))
         };

@@ -55,6 +55,8 @@ pub(crate) struct TextEncoder {
     layout: Layout,
     /// `None` from the first block that no dictionary suits. Earlier blocks keep their codes.
     dictionary: Option<DictionaryBuilder>,
+    /// How many entries it had before the last block.
+    old_entries: usize,
     /// The column's last dictionary, if it is small enough for the footer.
     small_dictionary: Option<DictionaryValues>,
     /// A dictionary that ended before the latest block, and that the writer has yet to store.
@@ -100,6 +102,7 @@ impl TextEncoder {
             layout,
             dictionary: (layout == Layout::Text || layout == Layout::Bytes && encodings.paged_dictionaries)
                 .then(DictionaryBuilder::default),
+            old_entries: 0,
             small_dictionary: None,
             finished: None,
             symbols: None,
@@ -123,6 +126,11 @@ impl TextEncoder {
     pub fn dictionary_bytes(&self) -> usize {
         self.dictionary.as_ref().map_or(0, DictionaryBuilder::held_bytes)
             + self.tokens.as_ref().map_or(0, |_| TokenEncoder::HELD_BYTES)
+    }
+
+    /// The values that the last block added to the dictionary, if it was stored as codes.
+    pub fn new_entries(&self) -> Option<Strings<'_>> {
+        self.dictionary.as_ref().map(|dictionary| dictionary.entries_from(self.old_entries))
     }
 
     /// The column's vocabulary as it is stored, if a block has needed it.
@@ -226,9 +234,11 @@ impl TextEncoder {
         let room = dictionary.held_bytes() + context.dictionary_room;
         let values = (array.len() - array.null_count()) * context.blocks_per_file;
         let limits = if is_paged { DictionaryLimits::paged(room, values).at_least(in_footer) } else { in_footer };
+        self.old_entries = dictionary.entries();
         let mut outcome = dictionary.add(array, limits);
         if is_paged && outcome == Err(Refusal::Full) && dictionary.has_paid() {
             let full = std::mem::take(dictionary);
+            self.old_entries = 0;
             self.finished = Some(full.into_pages(context));
             outcome = dictionary.add(array, limits);
         }

@@ -12,6 +12,7 @@ use model::{Batch, ColumnNumber, Type, Value};
 use super::distinct::{DistinctCounter, scramble};
 use super::{ColumnSketch, Sketch, widen};
 use crate::encoding::PlainBlock;
+use crate::strings::Strings;
 
 /// Shared by the columns.
 const SAMPLED_VALUES: usize = 32 << 10;
@@ -57,8 +58,9 @@ impl SketchBuilder {
         self.columns.iter().map(column).sum()
     }
 
-    /// Takes each column of a block, before the block is [sampled](Self::sample).
-    pub fn count(&mut self, column: usize, block: &PlainBlock) {
+    /// Takes each column of a block, before the block is [sampled](Self::sample). If `new_strings` are given, all the
+    /// block's other values have been counted before.
+    pub fn count(&mut self, column: usize, block: &PlainBlock, new_strings: Option<Strings>) {
         let sketch = &mut self.columns[column].sketch;
         let zone = block.zone;
         let rows = block.array.len() as f64;
@@ -67,7 +69,7 @@ impl SketchBuilder {
         sketch.bytes += flat_bytes(block.array) as f64;
         if zone.has_values() {
             sketch.spans += (rows - f64::from(zone.nulls)) * zone.max.abs_diff(zone.min) as f64;
-            sketch.distinct.count(block);
+            sketch.distinct.count(block, new_strings);
         }
     }
 

@@ -29,7 +29,7 @@ impl DistinctCounter {
     pub const HELD_BYTES: usize = REGISTERS;
 
     /// The block must have a value.
-    pub fn count(&mut self, block: &PlainBlock) {
+    pub fn count(&mut self, block: &PlainBlock, new_strings: Option<Strings>) {
         let registers = &mut self.registers[..REGISTERS];
         let mut add = |identity: i64| {
             let hash = scramble(identity);
@@ -42,6 +42,9 @@ impl DistinctCounter {
         let array = block.array;
         let zone = block.zone;
         match block.planes.as_slice() {
+            [] if let Some(strings) = new_strings => {
+                (0..strings.rows()).for_each(|row| add(xxh3_64(strings.get(row)) as i64));
+            }
             [] => {
                 let strings = Strings::of(array);
                 let add_row = |row: usize| add(xxh3_64(strings.get(row)) as i64);

@@ -103,7 +103,7 @@ impl Sketch {
         let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
         let mut builder = SketchBuilder::new(&stored);
-        (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array)));
+        (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array), None));
         builder.sample(&block);
         Ok(builder.sketch())
     }
