@@ -34,7 +34,7 @@ const TRIAL_BYTES: usize = 32 << 10;
 const MIN_LONG_LENGTH: usize = 24;
 const MIN_TOKEN_TRAINING_BYTES: usize = 40 << 10;
 /// Repeats are left out if they are more than one part in so many of a block.
-const REPEATED_PART: usize = 8;
+const REPEATED_PART: usize = 16;
 /// A codec is chosen if the output of those that were tried before it is more than this many times as large.
 const TOKENS_ADVANTAGE: f64 = 1.05;
 const ZSTD_ADVANTAGE: f64 = 1.5;
