@@ -70,7 +70,6 @@ model::formats! {
         5 => is_forced: bool,
         6 => decimal_floats: bool,
         7 => token_text: bool,
-        8 => block_repeats: bool,
     }
 
     custom BlockEntry {}

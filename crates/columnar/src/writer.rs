@@ -153,8 +153,7 @@ impl<W: Write> FileWriter<W> {
             }
             BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)
         };
-        let needs_sizes =
-            encodings.large_blocks || encodings.zstd_text || encodings.token_text || encodings.block_repeats;
+        let needs_sizes = encodings.large_blocks || encodings.zstd_text || encodings.token_text;
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {

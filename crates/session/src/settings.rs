@@ -122,7 +122,6 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
-    setting("ledgerline.block_repeats", "on", Kind::Bool),
     setting("ledgerline.sized_frames", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
     setting("ledgerline.table_partitions", "1", Kind::Integer(1, 10)),
@@ -324,7 +323,6 @@ impl Settings {
         let encodings = executor::Encodings {
             bloom_filters: self.is_on("ledgerline.bloom_filters"),
             paged_dictionaries: self.is_on("ledgerline.paged_dictionaries"),
-            block_repeats: self.is_on("ledgerline.block_repeats"),
             sized_frames: self.is_on("ledgerline.sized_frames"),
             token_text: self.is_on("ledgerline.token_text"),
             zstd_text: self.is_on("ledgerline.zstd_text"),

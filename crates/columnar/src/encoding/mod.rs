@@ -11,7 +11,6 @@ mod dictionary;
 mod floats;
 mod frames;
 mod integers;
-mod repeats;
 mod symbols;
 mod text;
 mod tokens;
@@ -48,8 +47,6 @@ pub struct Encodings {
     /// Long text as codes into a vocabulary of 4,096 tokens.
     pub token_text: bool,
     pub zstd_text: bool,
-    /// Long strings that recur within a block, stored once there.
-    pub block_repeats: bool,
     /// Blocks of a wide table that hold more text than one batch.
     pub large_blocks: bool,
     /// Floats that are decimals, stored as whole numbers.
@@ -65,7 +62,6 @@ impl Encodings {
         sized_frames: false,
         token_text: false,
         zstd_text: false,
-        block_repeats: false,
         large_blocks: false,
         decimal_floats: false,
         is_forced: false,
@@ -85,7 +81,6 @@ impl Default for Encodings {
             sized_frames: true,
             token_text: true,
             zstd_text: true,
-            block_repeats: true,
             large_blocks: true,
             decimal_floats: true,
             is_forced: false,

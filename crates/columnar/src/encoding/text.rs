@@ -15,13 +15,12 @@ use model::strings::from_parts;
 
 use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Refusal};
 use super::frames::{self, Codec, Zstd};
-use super::repeats::{self, REPEATS, Repeats};
 use super::symbols::SymbolTable;
 use super::tokens::{self, TokenEncoder, Vocabulary};
 use super::{EncodedBlock, Encodings, integers};
 use crate::strings::Strings;
 
-/// The first byte of a block of codes. The other kinds are in [`frames`] and [`repeats`].
+/// The first byte of a block of codes. The other kinds are in [`frames`].
 const CODES: u8 = 0;
 
 /// Fewer bytes than this do not pay for a table of symbols.
@@ -33,8 +32,6 @@ const TRIAL_BYTES: usize = 32 << 10;
 /// Strings that are shorter than this on average use only FSST.
 const MIN_LONG_LENGTH: usize = 24;
 const MIN_TOKEN_TRAINING_BYTES: usize = 40 << 10;
-/// Repeats are left out if they are more than one part in so many of a block.
-const REPEATED_PART: usize = 16;
 /// A codec is chosen if the output of those that were tried before it is more than this many times as large.
 const TOKENS_ADVANTAGE: f64 = 1.05;
 const ZSTD_ADVANTAGE: f64 = 1.5;
@@ -69,8 +66,6 @@ pub(crate) struct TextEncoder {
     spelled_bytes: usize,
     choice: Choice,
     blocks_until_trial: u32,
-    /// Whether the last block that was searched for repeats had enough.
-    has_repeats: bool,
 }
 
 struct Tokens {
@@ -112,7 +107,6 @@ impl TextEncoder {
             spelled_bytes: 0,
             choice: Choice::Plain,
             blocks_until_trial: 0,
-            has_repeats: false,
         }
     }
 
@@ -163,34 +157,8 @@ impl TextEncoder {
             return integers::encode(&codes, out);
         }
         let strings = Strings::of(array);
-        let values = array.len() - array.null_count();
-        match self.repeats(strings, values, context.encodings) {
-            Some(repeats) => {
-                repeats.encode_header(out);
-                let originals = repeats.originals();
-                self.spell_out(originals, values.saturating_sub(strings.rows() - originals.rows()), context, out);
-            }
-            None => self.spell_out(strings, values, context, out),
-        }
-    }
-
-    /// A short string is quicker to decode again than to copy.
-    fn repeats(&mut self, strings: Strings, values: usize, encodings: Encodings) -> Option<Repeats> {
-        let bytes = strings.all().len();
-        let least_bytes = match encodings {
-            Encodings { block_repeats: false, .. } => return None,
-            Encodings { is_forced: true, .. } => 0,
-            _ if bytes < MIN_LONG_LENGTH * values || !self.has_repeats && self.blocks_until_trial > 0 => return None,
-            _ => (bytes / REPEATED_PART).max(MIN_TRAINING_BYTES),
-        };
-        let repeats = Repeats::find(strings, least_bytes);
-        self.has_repeats = repeats.is_some();
-        repeats
-    }
-
-    /// `values` is how many of the strings are not NULL.
-    fn spell_out(&mut self, strings: Strings, values: usize, context: &mut EncodingContext, out: &mut Vec<u8>) {
         let plain_bytes = strings.all().len();
+        let values = array.len() - array.null_count();
         let is_untrained = self.choice == Choice::Plain && self.symbols.is_none();
         let is_ripe = plain_bytes >= MIN_LONG_LENGTH * values && self.may_learn_tokens(plain_bytes, context);
         if self.blocks_until_trial == 0 || is_untrained || is_ripe || context.encodings.is_forced {
@@ -320,10 +288,7 @@ pub(super) fn decode(
         let codes = integers::decode::<u32>(&mut { codes }, block.rows, positions)?;
         return Some(Arc::new(UInt32Array::new(codes.into(), nulls)));
     }
-    let (offsets, bytes) = match *input {
-        [REPEATS, rest @ ..] => repeats::decode(rest, block.rows, block.tables, positions)?,
-        spelled_out => frames::decode(spelled_out, block.rows, block.tables, positions)?,
-    };
+    let (offsets, bytes) = frames::decode(input, block.rows, block.tables, positions)?;
     Some(match block.layout {
         Layout::Text => Arc::new(from_parts::<Utf8Type>(offsets, bytes, nulls)?),
         _ => Arc::new(from_parts::<BinaryType>(offsets, bytes, nulls)?),

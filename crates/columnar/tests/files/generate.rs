@@ -30,7 +30,6 @@ pub fn encodings(rng: &mut StdRng) -> Encodings {
         bloom_filters: rng.random_bool(0.8),
         paged_dictionaries: rng.random_bool(0.8),
         sized_frames: rng.random_bool(0.8),
-        block_repeats: rng.random_bool(0.8),
         token_text: rng.random_bool(0.8),
         zstd_text: rng.random_bool(0.8),
         large_blocks: rng.random_bool(0.8),

@@ -99,21 +99,6 @@ fn unique_strings_with_long_common_parts_take_zstd() {
     assert!(Query::of(&NUMBERED_TEXT).rows(&files).unwrap() == rows);
 }
 
-#[test]
-fn a_long_string_that_a_few_neighbours_share_is_stored_once() {
-    let rng = &mut StdRng::seed_from_u64(4);
-    let mut parent = 0;
-    let rows = numbered_text(20_000, |_| {
-        parent += 1;
-        letters(if rng.random_bool(0.25) { parent - parent.min(rng.random_range(1..900)) } else { parent }, 200)
-    });
-    let files = [write(&NUMBERED_TEXT, &rows).0];
-    let without = write_with(&NUMBERED_TEXT, &rows, Encodings { block_repeats: false, ..Encodings::default() }).0;
-    assert!(100 * files[0].summary.bytes < 90 * without.summary.bytes);
-    assert_eq!(one_row(12_345).rows(&files).unwrap(), rows[12_345..=12_345]);
-    assert!(Query::of(&NUMBERED_TEXT).rows(&files).unwrap() == rows);
-}
-
 /// The first column is a number, the second is long, and the other 118 repeat to different degrees.
 fn wide_table() -> (Vec<Type>, Vec<Row>) {
     let text = |row: u64, column: u64| match column {
