@@ -68,3 +68,21 @@ of one segment, where perfect order would give about 33,000:
 Parquet's rows are mixed across the eight row groups that are read at once. That is under 1% of a table of 100 million rows,
 so we accepted it; with row groups of a million rows it would be 8%, and pruning would suffer. The two primaries that we watched peaked at
 48 MiB while loading Parquet, the `parquet` crate's code included, and at 44 MiB for CSV.
+
+## Wide rows, and 192 segments
+
+Wide CSV took 27 processor nanoseconds a byte, against 16 for narrow rows, and on 192 segments 104 and 63. We had blamed waking threads. The profile of the wide load
+was a long tail of slicing, joining and freeing arrays: buffers were sized in bytes, so a message had 28 rows and a hundred columns.
+
+- **Messages are sized in rows.** A load's buffer borrows memory until it has 256 rows for each receiver, and wide pieces of CSV are twice as long.
+- **With relays, one row of the grid parses.** Larger buffers on all 192 segments would have mixed the rows of every block several times as widely. Fourteen parsers
+  with buffers eight or nine times as large mix about as many as before, by arithmetic and not by measurement. The other streams are ended at once, so nobody waits for them.
+- **Tokens are found without branches, in two frames at once.** That was a fifth of what was left. In a scratch program on four columns, the old search took 5.1 to 7.4 ns
+  a byte, six look-ups without branches 4.1 to 6.1, and two frames in step 4.0 to 4.5. Collisions in the table cost up to 1% of the ratio.
+- A string that a dictionary already has is not counted again for the statistics, and the dictionary's entries are fetched in a loop of their own.
+
+Sending raw lines to their own segments, and parsing them there, would make a message's cost independent of the table's width. It needs the key to be parsed twice, and was not built.
+
+`bench/benchmarks/writes.py`, on one VM of 8 cores with its data in memory, so without a disk's waits. The 192 segments are 384 processes on those cores.
+
+@COPY@

@@ -87,4 +87,15 @@ Under 40 clients, with every answer checked and `first_and_last_words` left out,
 - Fetching a few whole rows reads larger blocks: once it fetched only its last rows, `newest_events` took 26 ms against 16, and `claims_export` 94 against 72.
 - zstd's decoder was first made anew for each block. That was as dear as using it, apparently for asking the processor about its features, which a virtual machine traps.
 - Nothing is tested on compressed text or packed integers without decoding them. In a deck of `scattered`, reading and checksums were 4% of the samples and unpacking 4 to 6%, and nothing here changed that.
-- Compaction does not restore a declared order. It carries concurrent deletes over by the rows' positions, so sorting needs a map from old positions to new.
+
+## Later: repeats within a block, and footers
+
+Of the 197 MB by which the text exceeds one Parquet file, 134 are in four columns that a parcel's six events share, such as `goods_description` (107 MB against 20).
+Those events lie on different segments, so even storing each value once for each segment would save only 26% of those columns, and leave 1.34 times Parquet.
+
+We tried storing a long string once for each block (f3599390). Only about one value in eight recurs there. The table went from 820 MB to 803, and a scan of three
+such columns from 227 to 291 ms, because the strings were copied once more. It was removed in the next commit. **The target of 1.3 is still missed, at 1.43** (649 MB against 453).
+
+The cache of footers was too small by arithmetic: a file of `wide` has a footer of some hundreds of kilobytes, so 16 MiB held those of a few gigabytes.
+It now keeps only the columns that scans have asked for, at about a kilobyte each. A miss still reads and decodes the whole footer, since it has one checksum.
+A test checks that the reads are gone, but the time saved on a large table was not measured.

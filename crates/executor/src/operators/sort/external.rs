@@ -317,6 +317,7 @@ enum SortedRows {
 
 impl Sorted {
     /// An empty batch means "still working; call again".
+    #[allow(clippy::should_implement_trait)]
     pub fn next(&mut self) -> Result<Option<Batch>> {
         if self.wanted == 0 {
             return Ok(None);
