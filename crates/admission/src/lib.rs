@@ -4,6 +4,7 @@
 //! all segments and nothing has to be reserved over the network.
 //!
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
+//! A query runs on at most one copy of a segment, and each copy has a whole pool, so this holds whichever copies they use.
 //!
 //! The rest of the policy decides who waits for whom. There are three lanes:
 //!

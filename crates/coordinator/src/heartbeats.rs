@@ -5,14 +5,15 @@
 //! same call carries outcomes and memberships, and goes out at once when either changes, since reads wait for it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
-    ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, Outage, Place, Report,
-    Watermark, WriteGate,
+    ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, MemberHosts, Outage,
+    Place, ReadBalancer, Report, Watermark, WriteGate,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +36,7 @@ pub struct HeartbeatDriver {
     started_at: OnceLock<Instant>,
     detector: Mutex<FailureDetector>,
     pub gate: Mutex<WriteGate>,
+    pub balancer: Mutex<ReadBalancer>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
 }
 
@@ -53,6 +55,7 @@ impl HeartbeatDriver {
             started_at: OnceLock::new(),
             detector: Mutex::default(),
             gate: Mutex::default(),
+            balancer: Mutex::default(),
             contacts: Mutex::default(),
         }
     }
@@ -68,6 +71,11 @@ impl HeartbeatDriver {
     pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
         self.answered_last_call((segment, member.place))
             && self.detector.lock().is_answering(self.now(), segment, member)
+    }
+
+    pub fn readable_mirror(&self, state: &ClusterState, segment: SegmentId) -> Option<Member> {
+        let mirror = self.detector.lock().readable_mirror(self.now(), state, segment)?;
+        self.answered_last_call((segment, mirror.place)).then_some(mirror)
     }
 
     pub fn answered_last_call(&self, copy: CopyId) -> bool {
@@ -201,6 +209,22 @@ impl Leader {
         }
     }
 
+    /// Shifts reads between primaries and mirrors, as often as the copies report their load.
+    pub(crate) async fn balance_reads(&self) -> Infallible {
+        loop {
+            sleep(HEARTBEAT).await;
+            let state = &self.applied().state;
+            let now = self.heartbeats.now();
+            let detector = self.heartbeats.detector.lock();
+            let hosts_of = |segment| {
+                let mirror = detector.readable_mirror(now, state, segment)?.place.host;
+                Some((segment, MemberHosts { primary: state.membership(segment).primary?.place.host, mirror }))
+            };
+            let segments = state.layout().segment_ids().filter_map(hosts_of);
+            self.heartbeats.balancer.lock().adjust(&detector.host_loads(now), segments);
+        }
+    }
+
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
         loop {
@@ -216,10 +240,8 @@ impl Leader {
                 "the horizon must not pass a live snapshot"
             );
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
-            if applied.state.draining().is_some() {
-                let tenures = self.routes_in_use.tenures();
-                detector.lock().note_tenures_in_use(tenures);
-            }
+            let routes = self.routes_in_use.targets();
+            detector.lock().note_routes_in_use(routes);
             let commands =
                 detector.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
             if commands.is_empty() {

@@ -125,6 +125,7 @@ impl Leader {
         tokio::select! {
             () = self.direct_copies() => {}
             () = self.act_on_reports() => {}
+            never = self.balance_reads() => match never {},
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},
             never = self.drain_coordinators() => match never {},

@@ -57,7 +57,7 @@ pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{DeclareLost, last_scrub};
-pub use routes::Route;
+pub use routes::{ReadPreference, Route};
 pub use snapshot::Snapshot;
 pub use transaction::{Changes, Transaction};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};

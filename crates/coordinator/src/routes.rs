@@ -1,6 +1,7 @@
-//! Tells a statement where a segment's primary is, and when to stop waiting for it.
+//! Tells a statement which copy of a segment to call, and when to stop waiting for it.
 //!
-//! Invariant: a route names only the primary that the log has appointed. With no whole copy up there is none, and the
+//! Invariant: a route names only a member that the log has appointed: the primary or, for a read, a whole mirror.
+//! With no whole copy up there is none, and the
 //! statement is refused rather than answered from part of the data.
 
 use std::collections::{BTreeSet, HashMap};
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use model::call::Address;
 use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, TxnId};
 use parking_lot::Mutex;
-use protocol::Place;
+use protocol::{Place, RouteTarget};
 use tokio::time::Instant;
 
 use crate::Leader;
@@ -20,23 +21,40 @@ use crate::Leader;
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Where a segment's primary is. While a route lives, a drain leaves that process able to finish the statement.
+/// Which copies a statement that only reads may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadPreference {
+    Primary,
+    /// The mirror where the primary's host is busier, or the primary does not answer.
+    LessBusy,
+    /// Every mirror that may answer. It is meant for tests.
+    Mirror,
+}
+
+/// Where a member of a segment is. While a route lives, a drain leaves that process able to finish the statement.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Route {
     pub address: Address,
     pub host: HostId,
-    /// The epoch since which it has been the primary.
+    /// For a primary, the epoch since which it has been one. For a mirror, an epoch in which it was one.
     pub epoch: Epoch,
+    pub(crate) target: RouteTarget,
     lease: Arc<()>,
 }
 
-/// For each segment and tenure, the lease that its routes share.
+impl Route {
+    pub fn is_to_mirror(&self) -> bool {
+        matches!(self.target, RouteTarget::Mirror(_))
+    }
+}
+
+/// For each segment and member, the lease that its routes share.
 #[derive(Default)]
-pub(crate) struct RoutesInUse(Mutex<HashMap<(SegmentId, Epoch), Arc<()>>>);
+pub(crate) struct RoutesInUse(Mutex<HashMap<(SegmentId, RouteTarget), Arc<()>>>);
 
 impl RoutesInUse {
-    /// The tenures to which some route still leads. A route that is made later is of a state that is read later.
-    pub fn tenures(&self) -> BTreeSet<(SegmentId, Epoch)> {
+    /// The members to which some route still leads. A route that is made later is of a state that is read later.
+    pub fn targets(&self) -> BTreeSet<(SegmentId, RouteTarget)> {
         let mut leases = self.0.lock();
         leases.retain(|_, lease| Arc::strong_count(lease) > 1);
         leases.keys().copied().collect()
@@ -46,15 +64,33 @@ impl RoutesInUse {
 impl Leader {
     /// Waits out a failover. Fails with 57P03, naming the segment, when no whole copy is up.
     pub async fn route(&self, segment: SegmentId) -> Result<Route> {
+        self.await_route(segment, || self.route_now(segment)).await
+    }
+
+    /// Like [`Leader::route`], for a statement that only reads. If the preferred member cannot answer, the other does.
+    pub async fn read_route(&self, segment: SegmentId, prefers_mirror: bool) -> Result<Route> {
+        let find = || match prefers_mirror.then(|| self.mirror_route_now(segment)).flatten() {
+            Some(route) => Ok(Some(route)),
+            None => Ok(self.route_now(segment)?.or_else(|| self.mirror_route_now(segment))),
+        };
+        self.await_route(segment, find).await
+    }
+
+    /// Returns, for each segment of a read that is about to start, whether its mirror's host has more time for it.
+    pub fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
+        self.heartbeats.balancer.lock().choose_mirrors(segments, work)
+    }
+
+    async fn await_route(&self, segment: SegmentId, find: impl Fn() -> Result<Option<Route>>) -> Result<Route> {
         self.refuse_if_log_has_lost_commits().await?;
-        if let Some(route) = self.route_now(segment)? {
+        if let Some(route) = find()? {
             return Ok(route);
         }
         let deadline = Instant::now() + FAILOVER_PATIENCE;
         self.while_leading(async {
             while Instant::now() < deadline {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
-                if let Some(route) = self.route_now(segment)? {
+                if let Some(route) = find()? {
                     return Ok(route);
                 }
             }
@@ -72,10 +108,10 @@ impl Leader {
         self.route(segment).await
     }
 
-    /// Returns when the primary that `route` names has been replaced, restarted or given up on; a new mirror alone
-    /// does not count. A statement races this, so that it never waits for ever on a paused or cut-off process.
+    /// Returns when the member that `route` names has been replaced, restarted or given up on; a change of the other
+    /// member does not count. A statement races this, so that it never waits for ever on a paused or cut-off process.
     pub async fn route_lost(&self, segment: SegmentId, route: &Route) {
-        self.serve_until(|state| !state.membership(segment).still_serves(route.epoch)).await;
+        self.serve_until(|state| !state.membership(segment).still_has(route.target)).await;
     }
 
     /// Like [`Leader::route_lost`], for many routes at once. Returns the segment whose route was lost, or `None` if
@@ -83,7 +119,7 @@ impl Leader {
     pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
         let lost_in = |state: &protocol::ClusterState| {
             let mut routes = segments.iter().zip(routes);
-            routes.find(|(segment, route)| !state.membership(**segment).still_serves(route.epoch)).map(|(it, _)| *it)
+            routes.find(|(segment, route)| !state.membership(**segment).still_has(route.target)).map(|(it, _)| *it)
         };
         self.serve_until(|state| lost_in(state).is_some()).await;
         lost_in(&self.applied().state)
@@ -120,18 +156,32 @@ impl Leader {
         let mut leases = self.routes_in_use.0.lock();
         let applied = self.applied();
         let membership = applied.state.membership(segment);
-        let lease = leases.entry((segment, membership.tenure)).or_default().clone();
+        let target = RouteTarget::Primary(membership.tenure);
+        let lease = leases.entry((segment, target)).or_default().clone();
         drop(leases);
         match membership.primary {
             Some(primary) if self.heartbeats.is_answering(segment, primary) => Ok(Some(Route {
                 address: self.address_of(primary.place),
                 host: primary.place.host,
                 epoch: membership.tenure,
+                target,
                 lease,
             })),
             None if !self.heartbeats.has_only_just_begun() => Err(no_whole_copy(segment)),
             _ => Ok(None),
         }
+    }
+
+    fn mirror_route_now(&self, segment: SegmentId) -> Option<Route> {
+        // As above, the state is read under this lock, so that a mirror which is due to leave gets no more readers.
+        let mut leases = self.routes_in_use.0.lock();
+        let applied = self.applied();
+        let mirror = self.heartbeats.readable_mirror(&applied.state, segment)?;
+        let target = RouteTarget::Mirror(mirror);
+        let lease = leases.entry((segment, target)).or_default().clone();
+        drop(leases);
+        let epoch = applied.state.membership(segment).epoch;
+        Some(Route { address: self.address_of(mirror.place), host: mirror.place.host, epoch, target, lease })
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use model::catalog::Catalog;
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SegmentStamp, Term};
 use parking_lot::Mutex;
+use protocol::RouteTarget;
 
 use crate::raft::Applied;
 use crate::{Leader, Route};
@@ -64,6 +65,9 @@ impl Snapshot {
     }
 
     pub fn stamp(&self, segment: SegmentId, route: &Route, own: Option<OwnWrites>) -> SegmentStamp {
-        self.0.applied.state.stamp(segment, self.0.term, route.epoch, own)
+        let stamp = self.0.applied.state.stamp(segment, self.0.term, route.epoch, own);
+        let RouteTarget::Mirror(mirror) = route.target else { return stamp };
+        assert!(stamp.own.is_none(), "a transaction's own writes are only on the primaries");
+        SegmentStamp { mirror: Some(mirror.incarnation.0), ..stamp }
     }
 }

@@ -12,9 +12,9 @@ use admission::{Demand, Ticket};
 use executor::{Job, JobReport, MemoryNeed, Role, Tuning};
 use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use leader::Route;
+use leader::{ReadPreference, Route};
 use memory::{Account, Reservation};
-use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Plan};
 use planner::{NodeActuals, Planned};
 use tokio::sync::mpsc;
@@ -42,6 +42,7 @@ pub(crate) struct Attempt<'a> {
     pub view: &'a ReadView,
     pub context: &'a expr::Context,
     pub tuning: Tuning,
+    pub read_preference: ReadPreference,
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
@@ -72,14 +73,14 @@ impl Finished {
     }
 }
 
-/// The segments that take part, and the route to each one's primary, in the same order.
+/// The segments that take part, and the route to a member of each, in the same order.
 struct Participants {
     segments: Vec<SegmentId>,
     routes: Vec<Route>,
 }
 
 impl Attempt<'_> {
-    pub(crate) async fn run(self, planned: Planned, client_data: Option<ClientData>) -> Result<Finished> {
+    pub(crate) async fn run(self, mut planned: Planned, client_data: Option<ClientData>) -> Result<Finished> {
         let segments = planned.plan.participants();
         let (own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
         let (sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
@@ -87,9 +88,14 @@ impl Attempt<'_> {
 
         self.record.queue(&planned, segments.len());
         // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
-        self.find_routes(&segments).await?;
-        let _ticket = self.admit(&planned, need, segments.len()).await?;
-        let participants = Participants { routes: self.find_routes(&segments).await?, segments };
+        self.find_routes(&segments, std::iter::repeat(false)).await?;
+        let work = Duration::from_nanos((planned.plan.cost / segments.len().max(1) as f64) as u64);
+        let _ticket = self.admit(work, need, segments.len()).await?;
+        let routes = self.find_routes(&segments, self.choose_mirrors(&segments, work)).await?;
+        if routes.iter().any(Route::is_to_mirror) {
+            planned.fired.insert(Rule::MirrorReads);
+        }
+        let participants = Participants { routes, segments };
 
         let query = self.record.start();
         let began = Instant::now();
@@ -125,16 +131,32 @@ impl Attempt<'_> {
         need
     }
 
-    async fn find_routes(&self, segments: &[SegmentId]) -> Result<Vec<Route>> {
-        try_join_all(segments.iter().map(|&segment| self.view.route(segment))).await
+    /// Returns, for each segment, whether its mirror is preferred.
+    fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
+        match self.read_preference {
+            ReadPreference::LessBusy if !segments.is_empty() => self.view.leader.choose_mirrors(segments, work),
+            preference => vec![preference == ReadPreference::Mirror; segments.len()],
+        }
+    }
+
+    async fn find_routes(
+        &self,
+        segments: &[SegmentId],
+        prefers_mirror: impl IntoIterator<Item = bool>,
+    ) -> Result<Vec<Route>> {
+        let find = async |segment, prefers_mirror| match self.read_preference {
+            ReadPreference::Primary => self.view.route(segment).await,
+            _ => self.view.leader.read_route(segment, prefers_mirror).await,
+        };
+        let routes: Vec<_> = std::iter::zip(segments, prefers_mirror).map(|(it, mirror)| find(*it, mirror)).collect();
+        try_join_all(routes).await
     }
 
     /// A query that runs only on the coordinator needs no ticket.
-    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
+    async fn admit(&self, work: Duration, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
         if segments == 0 {
             return Ok(None);
         }
-        let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
         let demand = Demand {
             memory,
             work,
@@ -250,7 +272,7 @@ impl Attempt<'_> {
                 // is better served by waiting for those than by an error.
                 segment = &mut lost => if !have_all_reported || !self.delivery.has_begun() {
                     return Err(match segment {
-                        Some(segment) => SqlError::interrupted(format!("segment {segment} lost its primary")),
+                        Some(segment) => participants.loss_of(segment),
                         None => SqlError::interrupted("another coordinator took over"),
                     });
                 },
@@ -261,6 +283,11 @@ impl Attempt<'_> {
 }
 
 impl Participants {
+    fn loss_of(&self, segment: SegmentId) -> SqlError {
+        let was_mirror = self.iter().any(|(other, route)| other == segment && route.is_to_mirror());
+        SqlError::interrupted(format!("segment {segment} lost its {}", if was_mirror { "mirror" } else { "primary" }))
+    }
+
     fn iter(&self) -> impl Iterator<Item = (SegmentId, &Route)> {
         assert_eq!(self.segments.len(), self.routes.len());
         self.segments.iter().copied().zip(&self.routes)

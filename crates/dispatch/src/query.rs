@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use executor::Tuning;
 use expr::Expr;
+use leader::ReadPreference;
 use memory::{Account, Reservation};
 use model::catalog::Table;
 use model::statistics::TableStatistics;
@@ -44,6 +45,8 @@ pub struct Dispatch {
     pub context: expr::Context,
     pub options: planner::Options,
     pub tuning: Tuning,
+    /// For tests: whether to read every mirror that may answer.
+    pub force_mirrors: bool,
     /// The session's account, which pays for the plans and the buffered rows.
     pub memory: Account,
     pub record: Arc<QueryRecord>,
@@ -229,6 +232,17 @@ impl Dispatch {
         }
     }
 
+    /// A transaction that has locked or written anything stays on the primaries, which alone hold its work.
+    fn read_preference(&self) -> ReadPreference {
+        if self.view.txn.is_some() || !self.context.rules.is_enabled(Rule::MirrorReads) {
+            ReadPreference::Primary
+        } else if self.force_mirrors {
+            ReadPreference::Mirror
+        } else {
+            ReadPreference::LessBusy
+        }
+    }
+
     pub(crate) fn attempt_of<'a>(
         &'a self,
         record: &'a Arc<QueryRecord>,
@@ -240,6 +254,7 @@ impl Dispatch {
             view: &self.view,
             context: &self.context,
             tuning: self.tuning,
+            read_preference: self.read_preference(),
             memory: &self.memory,
             record,
             delivery,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use admission::{Admission, Demand, MemoryRetryPermit, Ticket};
 use coordinator::{History, Leader, Roster, Route, Snapshot, Transaction};
@@ -118,6 +119,14 @@ impl LeaderHandle {
 
     pub async fn route(&self, segment: SegmentId) -> Result<Route> {
         self.leader.route(segment).await
+    }
+
+    pub async fn read_route(&self, segment: SegmentId, prefers_mirror: bool) -> Result<Route> {
+        self.leader.read_route(segment, prefers_mirror).await
+    }
+
+    pub fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
+        self.leader.choose_mirrors(segments, work)
     }
 
     pub async fn route_for(&self, txn: TxnId, segment: SegmentId) -> Result<Route> {

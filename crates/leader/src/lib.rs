@@ -11,7 +11,8 @@ mod handle;
 mod locator;
 
 pub use coordinator::{
-    Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, Route, Snapshot, Transaction,
+    Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route, Snapshot,
+    Transaction,
 };
 pub use handle::LeaderHandle;
 pub use locator::Locator;

@@ -54,6 +54,7 @@ crate::formats! {
         2 => snapshot: CommitNumber,
         3 => last_commit: CommitNumber,
         4 => own: Option<OwnWrites>,
+        #[since(V2)] 51 => mirror: Option<u64>,
     }
 
     struct OwnWrites { 0 => txn: TxnId, 1 => current: StatementNumber, 2 => earlier: RoaringBitmap }

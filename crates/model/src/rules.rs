@@ -92,6 +92,8 @@ pub enum Rule {
     JoinElimination,
     /// Runs a slow statement again without the joins that small queries beside it show to have an empty input.
     EmptinessProbes,
+    /// Reads a segment's mirror when its primary's host is busier, or its primary does not answer.
+    MirrorReads,
 
     // Planning of joins, in `planner::join`.
     /// Orders three or more relations by dynamic programming, instead of greedily.

@@ -15,6 +15,9 @@ pub struct SegmentStamp {
     pub last_commit: CommitNumber,
     /// Present once the transaction has begun to write.
     pub own: Option<OwnWrites>,
+    /// Present if the statement is for the mirror: the incarnation of the process that was the mirror in `epoch`.
+    /// Otherwise it is for the primary whose tenure began in `epoch`.
+    pub mirror: Option<u64>,
 }
 
 /// A transaction's uncommitted work on one segment.

@@ -123,7 +123,7 @@ impl Monitor {
         let copies =
             if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
-        for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
+        for copy in copies.iter().filter(|copy| copy.is_member && copy.is_up) {
             let site = Site::Segment(copy.segment);
             let address = leader.address_of(copy.place);
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });

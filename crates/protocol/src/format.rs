@@ -94,6 +94,7 @@ model::formats! {
         14 => links: Vec<(HostId, LinkSpeed)>,
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
+        #[advisory(V2)] 51 => load: u32,
     }
 
     enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }

@@ -9,6 +9,7 @@
 //! | [`ClusterState`] | every coordinator | what each entry of the replicated log does |
 //! | [`FailureDetector`] | the leader | which entries to propose, given who has answered and when |
 //! | [`WriteGate`] | the leader | when a healthy primary may give its role back, so that no write is lost |
+//! | [`ReadBalancer`] | the leader | which reads go to mirrors |
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Witnesses`] | the leader | whether the log is current, and when an older one would be noticed |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
@@ -26,6 +27,7 @@ mod messages;
 mod outage;
 mod outcomes;
 mod probes;
+mod read_balancer;
 mod replica;
 mod state;
 mod timing;
@@ -35,11 +37,12 @@ mod write_gate;
 pub use failure_detector::{FailureDetector, PROBE_SILENCE, Penalty};
 pub use layout::{ClusterLayout, Host, VersionedLayout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
-pub use membership::{Incarnation, Member, Membership, Place};
+pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
+pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use timing::HEARTBEAT;

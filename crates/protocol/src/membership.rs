@@ -13,13 +13,22 @@ pub struct Place {
 }
 
 /// One run of a copy's process. Drawn at random when it starts, or starts over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Incarnation(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Member {
     pub place: Place,
     pub incarnation: Incarnation,
+}
+
+/// The member to which a statement was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RouteTarget {
+    /// The primary whose tenure began in this epoch.
+    Primary(Epoch),
+    /// The process that was the mirror. Only reads go there.
+    Mirror(Member),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -49,6 +58,14 @@ impl Membership {
     /// primary, whatever became of its mirror, and after it has handed over and stayed on as the mirror.
     pub fn still_serves(&self, tenure: Epoch) -> bool {
         (self.primary.is_some() && self.tenure == tenure) || self.mirrors_tenure == Some(tenure)
+    }
+
+    /// Whether statements that were sent to `target` can still finish there. A mirror's can while it has either role.
+    pub fn still_has(&self, target: RouteTarget) -> bool {
+        match target {
+            RouteTarget::Primary(tenure) => self.still_serves(tenure),
+            RouteTarget::Mirror(member) => self.has(member),
+        }
     }
 
     /// 0 for the primary's home, 1 for the mirror's and 2 for anywhere else. Roles drift back toward low ranks.

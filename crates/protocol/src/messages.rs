@@ -120,6 +120,8 @@ pub struct Report {
     pub is_network_busy: bool,
     /// Some of the tables that compaction would improve.
     pub untidy: Vec<StorageId>,
+    /// The mean number of query tasks that were lately running or ready to run, in thousandths.
+    pub load: u32,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

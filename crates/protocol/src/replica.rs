@@ -8,7 +8,7 @@
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
-use crate::{Declined, Heartbeat, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
+use crate::{Declined, Heartbeat, Incarnation, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
 
 /// A copy's data, as far as the protocol cares.
 pub trait CommitStore {
@@ -125,12 +125,25 @@ impl Replica {
     }
 
     /// Whether a statement may run here. `horizon` is the oldest snapshot that the copy can still show.
-    pub fn may_run(&self, stamp: &SegmentStamp, applied: CommitNumber, horizon: CommitNumber) -> Readiness {
+    /// `has_every_file` says whether the disk has all the files that the manifest names.
+    pub fn may_run(
+        &self,
+        stamp: &SegmentStamp,
+        applied: CommitNumber,
+        horizon: CommitNumber,
+        has_every_file: impl FnOnce() -> bool,
+    ) -> Readiness {
         if stamp.term < self.term || stamp.snapshot < horizon {
             return Readiness::Refused;
         }
         if self.membership.epoch < stamp.epoch {
             return Readiness::Behind;
+        }
+        if let Some(incarnation) = stamp.mirror {
+            // A primary was whole when it was appointed. A mirror may be a tail, so it has to look.
+            let is_addressee = self.is_member() && self.me.incarnation == Incarnation(incarnation);
+            let may_answer = is_addressee && stamp.own.is_none() && !self.needs_manifest(applied) && has_every_file();
+            return if may_answer { ready_if(applied >= stamp.last_commit) } else { Readiness::Refused };
         }
         let handed_over = self.membership.mirror == Some(self.me) && self.membership.still_serves(stamp.epoch);
         if self.tenure() == Some(stamp.epoch) || (handed_over && stamp.own.is_none()) {

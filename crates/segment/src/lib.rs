@@ -13,12 +13,14 @@
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
+//! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
 
 mod compaction;
 mod fetch;
 mod format;
 mod health;
+mod load;
 mod mirroring;
 #[cfg(feature = "next-format")]
 mod next_format;
@@ -72,7 +74,11 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
 
-    answer(&network, &server, |server, call: Heartbeat| async move { server.follow(&call) });
+    let watched = executor.clone();
+    answer(&network, &server, move |server, call: Heartbeat| {
+        let task_time = watched.task_time();
+        async move { server.follow(&call, task_time) }
+    });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });

@@ -5,6 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use interconnect::Network;
 use model::directory::Directory;
@@ -15,6 +16,7 @@ use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::fetch::Fetcher;
+use crate::load::LoadGauge;
 use crate::mirroring::Stalls;
 use crate::peers::Peers;
 use crate::probes::Probes;
@@ -30,6 +32,7 @@ pub struct Server {
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
     pub traffic: Traffic,
+    load: Mutex<LoadGauge>,
     /// The prepares whose mirror is fetching too slowly, or not at all.
     pub lags: Stalls,
     /// The prepares whose mirror is receiving nothing.
@@ -71,6 +74,7 @@ impl Server {
             fetcher,
             probes,
             traffic,
+            load: Mutex::new(LoadGauge::new()),
             lags,
             stalls,
             load_folder,
@@ -82,7 +86,7 @@ impl Server {
         }))
     }
 
-    pub fn follow(&self, heartbeat: &Heartbeat) -> Result<std::result::Result<Report, Declined>> {
+    pub fn follow(&self, heartbeat: &Heartbeat, task_time: Duration) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, heartbeat.segment)?;
         model::version::activate(heartbeat.version)?;
         let mut followed = Ok(false);
@@ -136,6 +140,7 @@ impl Server {
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
+            load: self.load.lock().read(task_time),
         }))
     }
 

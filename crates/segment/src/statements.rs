@@ -95,8 +95,14 @@ pub struct SegmentTables {
 impl SegmentTables {
     pub async fn at(server: &Arc<Server>, stamp: SegmentStamp) -> Result<SegmentTables> {
         let store = &server.store;
-        if server.admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon())).await.is_none() {
-            return Err(SqlError::interrupted(format!("segment {} changed its primary", server.segment)));
+        let has_every_file = || store.census().missing == 0;
+        if server
+            .admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon(), has_every_file))
+            .await
+            .is_none()
+        {
+            let role = if stamp.mirror.is_some() { "mirror" } else { "primary" };
+            return Err(SqlError::interrupted(format!("segment {} changed its {role}", server.segment)));
         }
         Ok(SegmentTables {
             statement: Statement::begin(store, stamp)?,

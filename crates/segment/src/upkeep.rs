@@ -145,7 +145,7 @@ async fn verify_after_start(server: &Server) -> Infallible {
     }
 }
 
-/// No query reads a mirror until the day that it is needed, so every copy keeps reading back all that it stores.
+/// Queries may not read a mirror until the day that it is needed, so every copy keeps reading back all that it stores.
 ///
 /// Fails if something is damaged that only a restart can rebuild.
 async fn scrub(server: &Server) -> Result<Infallible> {

@@ -108,6 +108,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
+    setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
@@ -307,6 +308,10 @@ impl Settings {
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
         }
+    }
+
+    pub(crate) fn forces_mirrors(&self) -> bool {
+        self.is_on("ledgerline.force_mirrors")
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {

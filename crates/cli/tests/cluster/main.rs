@@ -11,6 +11,7 @@ mod loading;
 mod logins;
 mod many_segments;
 mod members;
+mod mirror_reads;
 mod operating;
 mod partitions;
 mod random_faults;

@@ -21,6 +21,8 @@ pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
 const STATEMENTS_PER_PROBING: usize = 100;
+/// Likewise for reading the mirrors, which an even cluster does not do.
+const STATEMENTS_PER_MIRRORING: usize = 30;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -125,6 +127,7 @@ impl Round {
                 round.disabled = disabled_rules(&dice);
                 switches = settings(&dice, round.disabled);
                 switches += &format!("; SET ledgerline.force_probes = {}", number % STATEMENTS_PER_PROBING == 0);
+                switches += &format!("; SET ledgerline.force_mirrors = {}", number % STATEMENTS_PER_MIRRORING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }

@@ -170,6 +170,12 @@ SELECT a, name FROM tiny JOIN dim ON a < low WHERE low % 2 = 1;
 SET ledgerline.force_probes = on;
 -- does not fire: emptiness_probes
 SELECT a, name FROM tiny LEFT JOIN dim ON a < low AND low % 2 = 1;
+SET ledgerline.force_mirrors = on;
+-- fires: mirror_reads
+SELECT count(*) FROM fact JOIN dim ON d = dim.id;
+SET ledgerline.force_mirrors = on;
+-- does not fire: mirror_reads
+SELECT count(*) FROM generate_series(1, 10);
 
 -- Planning of joins.
 

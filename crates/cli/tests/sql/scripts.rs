@@ -48,6 +48,11 @@ async fn so_it_does_with_every_statement_probed_for_empty_inputs() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_read_sent_to_the_mirrors() {
+    run_scripts(3, 1, "-c ledgerline.force_mirrors=on").await;
+}
+
+#[tokio::test]
 async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
     run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
 }

@@ -15,7 +15,7 @@ use model::{Result, SegmentId, SegmentStamp, Site, SqlError};
 
 use crate::{Job, JobReport};
 
-/// The call to a primary. It returns when that segment has done its share, and so have those that it was passed on to.
+/// The call to a copy. It returns when that segment has done its share, and so have those that it was passed on to.
 #[derive(Clone, Debug)]
 pub struct RunJob {
     pub job: Job,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use expr::{Context, Interest, Sleep};
 use interconnect::Network;
@@ -32,6 +33,11 @@ impl Executor {
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
         self.jobs.list(question)
+    }
+
+    /// The total time that queries' tasks have spent running or waiting for a worker, since the process started.
+    pub fn task_time(&self) -> Duration {
+        self.scheduler.task_time()
     }
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.

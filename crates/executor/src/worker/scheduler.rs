@@ -57,12 +57,14 @@ struct Pool {
     threads: usize,
     queue: Mutex<Queue>,
     work: Condvar,
+    /// The time that tasks have spent ready or running.
+    task_nanos: AtomicU64,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// By due time, then by arrival.
-    ready: BTreeMap<(Instant, u64), Runnable>,
+    /// By due time, then by arrival. Each task has the time at which it became ready.
+    ready: BTreeMap<(Instant, u64), (Runnable, Instant)>,
     arrivals: u64,
     sleeping: usize,
     closed: bool,
@@ -70,13 +72,22 @@ struct Queue {
 
 impl Scheduler {
     pub fn new(threads: usize) -> Self {
-        let pool = Arc::new(Pool { threads: threads.max(1), queue: Mutex::default(), work: Condvar::new() });
+        let pool = Arc::new(Pool {
+            threads: threads.max(1),
+            queue: Mutex::default(),
+            work: Condvar::new(),
+            task_nanos: AtomicU64::new(0),
+        });
         for _ in 0..pool.threads {
             let pool = pool.clone();
             let thread = std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES);
             thread.spawn(move || pool.serve()).expect("a starting process can start threads");
         }
         Self { pool }
+    }
+
+    pub fn task_time(&self) -> Duration {
+        Duration::from_nanos(self.pool.task_nanos.load(Relaxed))
     }
 
     /// Must be called on a tokio runtime.
@@ -96,17 +107,19 @@ impl Drop for Scheduler {
 impl Pool {
     fn serve(&self) {
         memory::share_thread_caches(self.threads);
-        while let Some(task) = self.next() {
+        while let Some((task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
             SLICE_END.set(Some(start + SLICE));
             task.run();
-            usage.nanos.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+            let end = Instant::now();
+            usage.nanos.fetch_add((end - start).as_nanos() as u64, Relaxed);
+            self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
         }
     }
 
-    fn next(&self) -> Option<Runnable> {
+    fn next(&self) -> Option<(Runnable, Instant)> {
         let mut queue = self.queue.lock();
         loop {
             if let Some((_, task)) = queue.ready.pop_first() {
@@ -127,11 +140,12 @@ impl Pool {
 
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
         let used = Duration::from_nanos(task.metadata().nanos.load(Relaxed));
-        let due = Instant::now() + (used * HANDICAP_FACTOR).min(MAX_HANDICAP);
+        let now = Instant::now();
+        let due = now + (used * HANDICAP_FACTOR).min(MAX_HANDICAP);
         let mut queue = self.queue.lock();
         queue.arrivals += 1;
         let arrival = queue.arrivals;
-        queue.ready.insert((due, arrival), task);
+        queue.ready.insert((due, arrival), (task, now));
         // A task that yields is put back by its own thread, which is about to look for work itself.
         let needs_thread = queue.sleeping > 0 && !info.woken_while_running;
         drop(queue);

@@ -27,12 +27,12 @@ use self::cuts::Cuts;
 use self::degraded::DegradedHosts;
 pub use self::penalty::Penalty;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
-use self::sightings::Sightings;
+use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
     ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
-    Watermark, WriteGate,
+    RouteTarget, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -49,8 +49,8 @@ pub struct FailureDetector {
     cuts: Cuts,
     degraded: DegradedHosts,
     absence: PlannedAbsence,
-    /// Each segment, with each of its tenures to which a running statement has been sent.
-    tenures_in_use: BTreeSet<(SegmentId, Epoch)>,
+    /// Each segment, with each member to which a running statement has been sent.
+    routes_in_use: BTreeSet<(SegmentId, RouteTarget)>,
     troubles: BTreeMap<SegmentId, Trouble>,
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
@@ -103,10 +103,37 @@ impl FailureDetector {
         Heartbeat { probes, defers_backfill, ..state.heartbeat(segment, open, last, declined) }
     }
 
-    /// Records the tenures that running statements still use. During a drain this is called before each decision, with
-    /// tenures that were listed after that decision's state was read.
-    pub fn note_tenures_in_use(&mut self, tenures: BTreeSet<(SegmentId, Epoch)>) {
-        self.tenures_in_use = tenures;
+    /// Records the routes that running statements still use. This is called before each decision, with routes that
+    /// were listed after that decision's state was read.
+    pub fn note_routes_in_use(&mut self, routes: BTreeSet<(SegmentId, RouteTarget)>) {
+        self.routes_in_use = routes;
+    }
+
+    /// The segment's mirror, if new reads may be sent to it: it is whole and well, and is not due to be replaced.
+    ///
+    /// A mirror is due to be replaced if its host is draining or either member is away from home. The replacement waits
+    /// for the mirror's readers, so it must get no more.
+    pub fn readable_mirror(&self, now: Duration, state: &ClusterState, segment: SegmentId) -> Option<Member> {
+        let membership = state.membership(segment);
+        let mirror = membership.mirror?;
+        let report = self.sightings.answer_of(now, segment, mirror)?;
+        let host = mirror.place.host;
+        let is_staying = state.draining() != Some(host)
+            && [membership.primary?, mirror].iter().all(|member| membership.rank(member.place) < 2);
+        let is_well = has_working_disk(report)
+            && self.sightings.is_trusted(now, segment, mirror.place)
+            && !self.degraded.has(host)
+            && !self.cuts.is_benched(host);
+        (is_staying && is_well && is_caught_up(report, membership)).then_some(mirror)
+    }
+
+    /// For each host that answers, the mean number of query tasks that were lately running or ready to run there.
+    pub fn host_loads(&self, now: Duration) -> BTreeMap<HostId, f64> {
+        let mut loads = BTreeMap::new();
+        for (copy, report) in self.sightings.answers(now) {
+            *loads.entry(copy.place.host).or_default() += f64::from(report.load) / 1000.0;
+        }
+        loads
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
@@ -142,10 +169,9 @@ impl FailureDetector {
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
-            let mirrors_tenure = state.membership(segment).mirrors_tenure;
-            let mirror_has_readers = mirrors_tenure.is_some_and(|it| self.tenures_in_use.contains(&(segment, it)));
+            let routes_in_use = &self.routes_in_use;
             let sightings = &mut self.sightings;
-            let mut roles = Roles { now, state, segment, sightings, cuts, degraded, trouble, gate, mirror_has_readers };
+            let mut roles = Roles { now, state, segment, sightings, cuts, degraded, trouble, gate, routes_in_use };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
                 let spares = spares.get_or_insert_with(|| Spares::find(now, state, &self.sightings, degraded));

@@ -12,7 +12,7 @@ use model::{CommitNumber, SegmentId};
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
 use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
-use crate::{ClusterState, Command, Member, Membership, Place, Report, WriteGate};
+use crate::{ClusterState, Command, Member, Membership, Place, Report, RouteTarget, WriteGate};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
 pub(super) const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
@@ -50,8 +50,7 @@ pub(super) struct Roles<'a> {
     pub degraded: &'a DegradedHosts,
     pub trouble: &'a mut Trouble,
     pub gate: &'a mut WriteGate,
-    /// Whether reads that began before a switchover are still running on the old primary. Known only during a drain.
-    pub mirror_has_readers: bool,
+    pub routes_in_use: &'a BTreeSet<(SegmentId, RouteTarget)>,
 }
 
 impl<'a> Roles<'a> {
@@ -152,10 +151,14 @@ impl<'a> Roles<'a> {
     /// Takes a member's role away without failing a statement. A primary first switches over and stays on as the
     /// mirror. A mirror leaves once its reads have finished and a stand-in is answering.
     fn drain(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
-        if self.mirror_has_readers {
+        // Reads that began before a switchover may still be running on the old primary.
+        if self.membership().mirrors_tenure.is_some_and(|tenure| self.is_in_use(RouteTarget::Primary(tenure))) {
             return None;
         }
         if self.is_draining(mirror) {
+            if self.is_in_use(RouteTarget::Mirror(mirror)) {
+                return None;
+            }
             let stand_in = self.mirror_candidate(primary, |other| self.is_trusted(other))?;
             return Some(self.reconfigure(Some(primary), Some(stand_in)));
         }
@@ -187,7 +190,8 @@ impl<'a> Roles<'a> {
                 && self.can_pair(primary, *other)
         });
         if let Some((returning, _)) = returning {
-            return Some(self.reconfigure(Some(primary), Some(returning)));
+            let has_readers = self.is_in_use(RouteTarget::Mirror(mirror));
+            return (!has_readers).then(|| self.reconfigure(Some(primary), Some(returning)));
         }
         if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
             self.trouble.handover_due_since = None;
@@ -249,6 +253,10 @@ impl<'a> Roles<'a> {
     fn is_gone(&self, member: Member, limit: Duration) -> bool {
         let report = self.sightings.last_report(self.segment, member.place);
         self.silence(member.place) >= limit || report.is_some_and(|report| report.incarnation != member.incarnation)
+    }
+
+    fn is_in_use(&self, target: RouteTarget) -> bool {
+        self.routes_in_use.contains(&(self.segment, target))
     }
 
     fn is_starting(&self, place: Place) -> bool {

@@ -206,7 +206,7 @@ impl ClusterState {
         // A statement runs on the segments that there are now, and one may have been added since its snapshot.
         let last_commit =
             if segment.0 < self.layout.segment_count() { self.last_commit(segment) } else { CommitNumber(0) };
-        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit, own }
+        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit, own, mirror: None }
     }
 
     /// Builds a heartbeat for a copy of `segment`. `open` must have been listed before this state was read. `last` is

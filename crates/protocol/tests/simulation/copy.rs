@@ -229,6 +229,7 @@ impl Process {
             links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
+            load: 0,
         })
     }
 
@@ -257,7 +258,8 @@ impl Process {
     }
 
     fn run(&mut self, context: &mut Context, disk: &mut Disk, leader: Node, stamp: &SegmentStamp) -> Readiness {
-        let readiness = self.replica.may_run(stamp, self.store.applied(), self.store.horizon);
+        let has_every_file = || context.bug == Some(Bug::LetATailAnswer) || self.missing(disk).next().is_none();
+        let readiness = self.replica.may_run(stamp, self.store.applied(), self.store.horizon, has_every_file);
         if readiness == Readiness::Ready {
             context.checker.read(self.segment, stamp, &self.store.image, disk);
         }

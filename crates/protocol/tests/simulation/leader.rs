@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     ClusterState, Command, CommitRecord, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions, Place, Rejection,
     Report, Vote, WriteGate,
 };
-use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
+use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
 use rand::Rng;
 use roaring::RoaringBitmap;
 
@@ -254,6 +254,12 @@ impl Leader {
                     continue;
                 }
                 let stamp = self.state.stamp(segment, self.term, membership.tenure, own.clone());
+                // A real leader asks only a mirror that it believes to be whole. This one relies on the copy to refuse.
+                if let Some(mirror) = membership.mirror.filter(|_| !writes) {
+                    let addressee = Some(mirror.incarnation.0);
+                    let stamp = SegmentStamp { epoch: membership.epoch, mirror: addressee, ..stamp.clone() };
+                    context.send(self.node(), Node::Copy(segment, mirror.place), Message::Run(stamp));
+                }
                 context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
                 unanswered.insert(segment, membership.tenure);
             }

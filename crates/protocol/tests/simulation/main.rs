@@ -106,6 +106,11 @@ fn acknowledging_before_the_mirror_is_caught() {
 }
 
 #[test]
+fn letting_a_tail_answer_is_caught() {
+    assert_caught(Bug::LetATailAnswer, "saw the wrong rows");
+}
+
+#[test]
 fn promoting_a_stale_copy_is_caught() {
     assert_caught(Bug::PromoteAStaleCopy, "promoted without");
 }

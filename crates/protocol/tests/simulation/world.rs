@@ -21,6 +21,7 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Bug {
     AcknowledgeBeforeTheMirror,
+    LetATailAnswer,
     PromoteAStaleCopy,
     SkipTheEpochCheck,
     TakeNoRecordForAbort,

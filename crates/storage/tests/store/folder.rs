@@ -68,8 +68,14 @@ impl Folder {
     }
 
     pub fn statement(&self, snapshot: CommitNumber, own: Option<&OwnWrites>) -> Result<Arc<Statement>> {
-        let stamp =
-            SegmentStamp { term: Term(1), epoch: self.tenure, snapshot, last_commit: snapshot, own: own.cloned() };
+        let stamp = SegmentStamp {
+            term: Term(1),
+            epoch: self.tenure,
+            snapshot,
+            last_commit: snapshot,
+            own: own.cloned(),
+            mirror: None,
+        };
         Statement::begin(&self.store, stamp)
     }
 

@@ -1,0 +1,219 @@
+#!/usr/bin/env python3
+"""The close on uneven hosts: one machine plays the hosts, each pinned to cores of its own.
+
+It runs with all hosts well, with one on half its processor, with that one dead and its copies still being replaced, and
+with it dead and the backfill done. Each is run with `mirror_reads` off and on, alternately.
+
+Builds nothing. Halving a host of one core takes a cgroup, and so root. Options that are not listed here go to closebench.py.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+import psycopg
+import servers
+
+QUOTA_PERIOD_MICROSECONDS = 10_000
+SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
+
+
+def pids_on(cluster, host):
+    return [process["pid"] for process in cluster.status()["processes"] if process["host"] == host and process["pid"]]
+
+
+def pin(pids, cores):
+    """Threads and processes that start later inherit this."""
+    for pid in pids:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+
+
+@contextmanager
+def halved(pids, cores):
+    if len(cores) % 2 == 0:
+        pin(pids, cores[: len(cores) // 2])
+        try:
+            yield
+        finally:
+            pin(pids, cores)
+        return
+    is_version_1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
+    group = Path("/sys/fs/cgroup/cpu" if is_version_1 else "/sys/fs/cgroup") / f"ledgerline-uneven-{os.getpid()}"
+    quota = len(cores) * QUOTA_PERIOD_MICROSECONDS // 2
+    group.mkdir()
+    try:
+        if is_version_1:
+            (group / "cpu.cfs_period_us").write_text(str(QUOTA_PERIOD_MICROSECONDS))
+            (group / "cpu.cfs_quota_us").write_text(str(quota))
+        else:
+            (group / "cpu.max").write_text(f"{quota} {QUOTA_PERIOD_MICROSECONDS}")
+        for pid in pids:
+            (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        for pid in (group / "cgroup.procs").read_text().split():
+            (group.parent / "cgroup.procs").write_text(pid)
+        group.rmdir()
+
+
+def processor_seconds(processes):
+    """For each host and role."""
+    seconds = defaultdict(float)
+    for process in processes:
+        with suppress(OSError):
+            fields = Path(f"/proc/{process['pid']}/stat").read_text().rpartition(")")[2].split()
+            seconds[process["host"], process["role"]] += (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return seconds
+
+
+def await_status(cluster, condition):
+    while not condition(cluster.status()):
+        time.sleep(0.2)
+
+
+def backfilling_copies(cluster):
+    with psycopg.connect(cluster.dsn) as connection:
+        return connection.execute("SELECT count(*) FROM gp_segment_configuration WHERE backfill_bytes_left > 0").fetchone()[0]
+
+
+class Bench:
+    def __init__(self, args, cluster, closebench, scratch):
+        self.args = args
+        self.cluster = cluster
+        self.closebench = closebench
+        self.scratch = scratch
+        self.victim = f"h{int(args.hosts) - 1}"
+        self.rates = defaultdict(list)
+        self.records = []
+        available = sorted(os.sched_getaffinity(0))
+        each = len(available) // int(args.hosts)
+        if each == 0:
+            sys.exit("each host needs a core of its own")
+        self.cores = {f"h{host}": available[host * each : (host + 1) * each] for host in range(int(args.hosts))}
+        # Otherwise the clients would gain the cores that the victim loses.
+        self.client_cores = set(available) - set(self.cores[self.victim])
+
+    def pin_hosts(self):
+        for host, cores in self.cores.items():
+            pin(pids_on(self.cluster, host), cores)
+
+    def run(self, case, switch):
+        record = Path(self.scratch) / f"{len(self.records)}.jsonl"
+        self.records.append(record)
+        processes = self.cluster.status()["processes"]
+        before = processor_seconds(processes)
+        subprocess.run(
+            [*self.closebench, "--record", record, "--dsn", self.cluster.dsn, "run"],
+            env=os.environ | {"PGOPTIONS": SWITCHES[switch]},
+            preexec_fn=lambda: os.sched_setaffinity(0, self.client_cores),
+            check=True,
+        )
+        used = {key: seconds - before[key] for key, seconds in processor_seconds(processes).items()}
+        answers = [json.loads(line) for line in record.open()]
+        elapsed = max(answer["ended"] for answer in answers if "sql" in answer)
+        rate = sum("rows" in answer for answer in answers) * 3600 / elapsed
+        self.rates[case, switch].append(rate)
+
+        def used_by(name):
+            return sum(seconds for key, seconds in used.items() if name in key)
+
+        busy = " ".join(f"{used_by(host) / len(cores) / elapsed:.0%}" for host, cores in self.cores.items())
+        commits = [answer["ended"] - answer["began"] for answer in answers if answer["name"] == "post"]
+        print(
+            f"{case:9}{switch:4}{rate:8.0f} an hour in {elapsed:.1f} s; {sum(used.values()):.0f} processor s, "
+            f"{used_by('mirror') / sum(used.values()):.0%} on mirrors; slowest write {max(commits, default=0):.1f} s; hosts busy {busy}",
+            flush=True,
+        )
+
+    def alternate(self, case):
+        for switch in SWITCHES:
+            self.run(case, switch)
+
+    def kill_victim(self):
+        for pid in pids_on(self.cluster, self.victim):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        is_replaced = lambda process: process["host"] != self.victim or process["role"] != "primary"
+        await_status(self.cluster, lambda status: status["takes_writes"] and all(map(is_replaced, status["processes"])))
+
+    def revive_victim(self):
+        servers.up(self.args, self.cluster.folder)
+        self.pin_hosts()
+        is_at_home = lambda status: len(status["processes"]) == len(self.cluster.processes)
+        await_status(self.cluster, lambda status: status["healthy"] and is_at_home(status))
+
+    def run_cases(self, cases):
+        if "even" in cases:
+            self.alternate("even")
+        if "half" in cases:
+            with halved(pids_on(self.cluster, self.victim), self.cores[self.victim]):
+                self.alternate("half")
+        if "backfill" in cases:
+            for switch in SWITCHES:
+                self.kill_victim()
+                self.run("backfill", switch)
+                print(f"  {backfilling_copies(self.cluster)} copies were still backfilling at the end", flush=True)
+                self.revive_victim()
+        if "dead" in cases:
+            self.kill_victim()
+            while backfilling_copies(self.cluster):
+                time.sleep(0.5)
+            self.alternate("dead")
+            self.revive_victim()
+
+    def summarise(self):
+        medians = {key: statistics.median(rates) for key, rates in self.rates.items()}
+        for (case, switch), median in medians.items():
+            even = medians.get(("even", switch))
+            print(f"{case:9}{switch:4}{median:8.0f} an hour" + (f", {median / even:.0%} of even" if even else ""))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
+    servers.add_cluster_options(parser)
+    parser.set_defaults(hosts="8", segments_per_host="4")
+    parser.add_argument("--rows", default="240000000")
+    parser.add_argument("--cases", default="even,half,backfill,dead")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
+    args, rest = parser.parse_known_args()
+
+    is_loaded = args.dir and Path(args.dir).exists()
+    closebench = [sys.executable, servers.CLOSEBENCH, "--rows", args.rows, *rest]
+    with tempfile.TemporaryDirectory(prefix="ledgerline-uneven-") as scratch:
+        with servers.ledgerline(args) as cluster:
+            if not is_loaded:
+                subprocess.run([*closebench, "--dsn", cluster.dsn, "load"], check=True)
+            await_status(cluster, lambda status: status["healthy"])
+            bench = Bench(args, cluster, closebench, scratch)
+            bench.pin_hosts()
+            for _ in range(args.repeats):
+                bench.run_cases(args.cases.split(","))
+            bench.summarise()
+            cluster.processes = [process for process in cluster.processes if process["host"] != bench.victim]
+            caps_held = cluster.check_processes()
+        if args.no_check:
+            sys.exit(not caps_held)
+        together = Path(scratch) / "all.jsonl"
+        together.write_text("".join(record.read_text() for record in bench.records))
+        check = subprocess.run([*closebench, "--record", together, "check"], stdout=subprocess.PIPE, text=True)
+        print(*re.findall(r".*(?:wrong|WRONG|failed).*", check.stdout), sep="\n")
+        sys.exit(check.returncode or not caps_held)
+
+
+if __name__ == "__main__":
+    main()
