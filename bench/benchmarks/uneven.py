@@ -99,6 +99,7 @@ class Bench:
         self.victim = f"h{int(args.hosts) - 1}"
         self.rates = defaultdict(list)
         self.records = []
+        self.switches = args.switches.split(",")
         available = sorted(os.sched_getaffinity(0))
         each = len(available) // int(args.hosts)
         if each == 0:
@@ -140,7 +141,7 @@ class Bench:
         )
 
     def alternate(self, case):
-        for switch in SWITCHES:
+        for switch in self.switches:
             self.run(case, switch)
 
     def kill_victim(self):
@@ -163,7 +164,7 @@ class Bench:
             with halved(pids_on(self.cluster, self.victim), self.cores[self.victim]):
                 self.alternate("half")
         if "backfill" in cases:
-            for switch in SWITCHES:
+            for switch in self.switches:
                 self.kill_victim()
                 self.run("backfill", switch)
                 print(f"  {backfilling_copies(self.cluster)} copies were still backfilling at the end", flush=True)
@@ -188,6 +189,7 @@ def main():
     parser.set_defaults(hosts="8", segments_per_host="4")
     parser.add_argument("--rows", default="240000000")
     parser.add_argument("--cases", default="even,half,backfill,dead")
+    parser.add_argument("--switches", default="off,on")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
     args, rest = parser.parse_known_args()
