@@ -85,6 +85,13 @@ def await_status(cluster, condition):
         time.sleep(0.2)
 
 
+def set_backfill_rate(args, cluster):
+    subprocess.run([args.ledgerline, "down", "--dir", cluster.folder], check=True, stdout=subprocess.DEVNULL)
+    file = cluster.folder / "cluster.toml"
+    file.write_text(f'backfill_rate = "{args.backfill_rate}"\n' + re.sub(r"(?m)^backfill_rate = .*\n", "", file.read_text()))
+    servers.up(args, cluster.folder)
+
+
 def backfilling_copies(cluster):
     with psycopg.connect(cluster.dsn) as connection:
         return connection.execute("SELECT count(*) FROM gp_segment_configuration WHERE backfill_bytes_left > 0").fetchone()[0]
@@ -112,17 +119,20 @@ class Bench:
         for host, cores in self.cores.items():
             pin(pids_on(self.cluster, host), cores)
 
+    def run_close(self, switch, record, *options):
+        subprocess.run(
+            [*self.closebench, *options, "--record", record, "--dsn", self.cluster.dsn, "run"],
+            env=os.environ | {"PGOPTIONS": SWITCHES[switch]},
+            preexec_fn=lambda: os.sched_setaffinity(0, self.client_cores),
+            check=True,
+        )
+
     def run(self, case, switch):
         record = Path(self.scratch) / f"{len(self.records)}.jsonl"
         self.records.append(record)
         processes = self.cluster.status()["processes"]
         before = processor_seconds(processes)
-        subprocess.run(
-            [*self.closebench, "--record", record, "--dsn", self.cluster.dsn, "run"],
-            env=os.environ | {"PGOPTIONS": SWITCHES[switch]},
-            preexec_fn=lambda: os.sched_setaffinity(0, self.client_cores),
-            check=True,
-        )
+        self.run_close(switch, record)
         used = {key: seconds - before[key] for key, seconds in processor_seconds(processes).items()}
         answers = [json.loads(line) for line in record.open()]
         elapsed = max(answer["ended"] for answer in answers if "sql" in answer)
@@ -142,6 +152,9 @@ class Bench:
 
     def alternate(self, case):
         for switch in self.switches:
+            if switch == "on":
+                # The leader's shares are still those of the last case, and take some seconds to follow the load.
+                self.run_close(switch, os.devnull, "--decks", "1", "--read-only")
             self.run(case, switch)
 
     def kill_victim(self):
@@ -163,18 +176,15 @@ class Bench:
         if "half" in cases:
             with halved(pids_on(self.cluster, self.victim), self.cores[self.victim]):
                 self.alternate("half")
-        if "backfill" in cases:
+        if "dead" in cases:
             for switch in self.switches:
                 self.kill_victim()
                 self.run("backfill", switch)
                 print(f"  {backfilling_copies(self.cluster)} copies were still backfilling at the end", flush=True)
+                while backfilling_copies(self.cluster):
+                    time.sleep(0.5)
+                self.run("dead", switch)
                 self.revive_victim()
-        if "dead" in cases:
-            self.kill_victim()
-            while backfilling_copies(self.cluster):
-                time.sleep(0.5)
-            self.alternate("dead")
-            self.revive_victim()
 
     def summarise(self):
         medians = {key: statistics.median(rates) for key, rates in self.rates.items()}
@@ -188,8 +198,9 @@ def main():
     servers.add_cluster_options(parser)
     parser.set_defaults(hosts="8", segments_per_host="4")
     parser.add_argument("--rows", default="240000000")
-    parser.add_argument("--cases", default="even,half,backfill,dead")
+    parser.add_argument("--cases", default="even,half,dead")
     parser.add_argument("--switches", default="off,on")
+    parser.add_argument("--backfill-rate", help="such as 2MiB, so that a small copy's backfill lasts for a whole run")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
     args, rest = parser.parse_known_args()
@@ -200,7 +211,10 @@ def main():
         with servers.ledgerline(args) as cluster:
             if not is_loaded:
                 subprocess.run([*closebench, "--dsn", cluster.dsn, "load"], check=True)
+            if args.backfill_rate:
+                set_backfill_rate(args, cluster)
             await_status(cluster, lambda status: status["healthy"])
+            cluster.processes = cluster.status()["processes"]
             bench = Bench(args, cluster, closebench, scratch)
             bench.pin_hosts()
             for _ in range(args.repeats):
