@@ -11,14 +11,15 @@ use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result, Rule, Value};
+use model::{Batch, Layout, Result, Rule, SqlError, Value};
 
 use super::filter::FilterState;
 use super::output::Output;
 use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
-use super::{Morsel, Origin, Scan};
+use super::{MORSEL_BLOCKS, Morsel, Origin, Scan};
+use crate::footer::Footer;
 use crate::zone::Verdict;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
@@ -83,8 +84,12 @@ impl ScanCursor {
             }
             if self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
                 let piece = self.scan_block()?;
+                // A top-N has no bound until rows reach its sort, so until then they do not wait for others.
+                let is_urgent = piece.is_some() && self.scan.top_n.get().is_some_and(|top_n| !top_n.has_bound());
                 if let Some(batch) = self.output.push(piece)? {
                     return Ok(Some(batch));
+                } else if is_urgent {
+                    return self.output.take();
                 }
             } else if !self.begin_morsel()? {
                 return self.output.take();
@@ -122,6 +127,47 @@ impl ScanCursor {
         Ok(true)
     }
 
+    /// Reads rows by their ids instead of scanning. The ids must ascend. It reads those that are in the same block as
+    /// the first, and looks at the rest only to read ahead.
+    pub fn fetch(&mut self, ids: &[i64]) -> Result<Batch> {
+        debug_assert!(ids.is_sorted_by(|a, b| a < b), "row ids ascend");
+        let file = (ids[0] >> 32) as usize;
+        let last = ids[ids.partition_point(|id| id >> 32 == ids[0] >> 32) - 1];
+        if self.scan.files.get(file).is_none_or(|file| last as u32 >= file.summary.rows) {
+            return Err(SqlError::internal("a row to be fetched is not in the table"));
+        }
+        let mut morsel = match self.morsel.take().filter(|morsel| morsel.file == file) {
+            Some(morsel) => morsel,
+            None => {
+                self.columns.iter_mut().for_each(|column| column.reader.forget());
+                let footer = Footer::load(&self.scan.files[file])?;
+                let stored = self.scan.stored_positions(&self.scan.files[file])?;
+                Morsel { file, footer, stored, deleted: None, blocks: Vec::new() }
+            }
+        };
+        let starts = &morsel.footer.block_starts;
+        let count_before = |block: usize| ids.partition_point(|&id| id < row_id(file, starts[block]));
+        morsel.blocks.clear();
+        let mut next = 0;
+        while morsel.blocks.len() < MORSEL_BLOCKS && ids.get(next).is_some_and(|&id| id <= last) {
+            let block = starts.partition_point(|&start| start <= ids[next] as u32) - 1;
+            morsel.blocks.push(block as u32);
+            next = count_before(block + 1);
+        }
+        let needed = self.bytes_needed(&morsel);
+        if needed > self.reservation.size() {
+            self.reservation.require(needed)?;
+        }
+        let block = morsel.blocks[0];
+        let ahead = Ahead { blocks: &morsel.blocks[1..], bytes: self.read_bytes() };
+        let place = Place { scan: &self.scan, morsel: &morsel, block, ahead };
+        let positions = ids[..count_before(block as usize + 1)].iter().map(|&id| id as u32 - place.first_row());
+        let selection = Selection::at(positions.collect(), place.rows());
+        let rows = place.decode(&mut self.columns, &self.scan.output, &selection);
+        self.morsel = Some(morsel);
+        rows
+    }
+
     fn read_bytes(&self) -> usize {
         (READ_BYTES / self.columns.len().max(1)).min(MAX_COLUMN_READ_BYTES)
     }
@@ -155,7 +201,17 @@ impl ScanCursor {
             scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
         }
 
+        let top_n = scan.top_n.get();
+        if top_n.is_some_and(|top_n| top_n.rules_out(place.zone(top_n.column)))
+            && scan.rules.try_fire(Rule::TopNPruning)
+        {
+            return Ok(None);
+        }
         let mut selection = Selection::live(place.first_row(), place.rows(), morsel.deleted.as_deref());
+        if scan.add_to_totals(&morsel.stored, place.rows(), selection.count() as u64, |column| place.file_zone(column))
+        {
+            return Ok(None);
+        }
         if let Some(range) = self.range.as_ref().filter(|range| !range.has_all_of(place.zone(range.column))) {
             selection.keep(range.select(place.decode(&mut self.columns, &[range.column], &selection)?.column(0)));
         }
@@ -181,6 +237,14 @@ impl ScanCursor {
             state.record(filter, before, selection.count());
         }
         selection.narrow();
+        if let Some(top_n) = top_n.filter(|_| selection.count() > 0) {
+            let before = selection.count();
+            selection.keep(top_n.select(place.decode(&mut self.columns, &[top_n.column], &selection)?.column(0)));
+            selection.narrow();
+            if selection.count() < before {
+                scan.rules.record(Rule::TopNPruning);
+            }
+        }
         let piece = (selection.count() > 0).then(|| place.decode(&mut self.columns, &scan.output, &selection));
         for column in &mut self.columns {
             column.whole = None;
@@ -200,8 +264,11 @@ impl Place<'_> {
     }
 
     fn zone(&self, column: usize) -> crate::zone::Zone {
-        let file_zone = |position: usize| self.morsel.footer.columns[position].blocks[self.block as usize].zone;
-        self.scan.zone(&self.morsel.stored, column, self.rows(), file_zone)
+        self.scan.zone(&self.morsel.stored, column, self.rows(), |position| self.file_zone(position))
+    }
+
+    fn file_zone(&self, position: usize) -> crate::zone::Zone {
+        self.morsel.footer.columns[position].blocks[self.block as usize].zone
     }
 
     /// Some of the scan's columns, at the selection's positions if it has them and otherwise whole.
@@ -237,7 +304,7 @@ impl Place<'_> {
                 state.constant.insert(constant).slice(0, rows)
             }
             Origin::RowId => {
-                let id = |row: u32| (*file as i64) << 32 | i64::from(self.first_row() + row);
+                let id = |row: u32| row_id(*file, self.first_row() + row);
                 Arc::new(match positions {
                     Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
                     None => Int64Array::from_iter_values((0..self.rows()).map(id)),
@@ -245,6 +312,10 @@ impl Place<'_> {
             }
         })
     }
+}
+
+fn row_id(file: usize, row: u32) -> i64 {
+    (file as i64) << 32 | i64::from(row)
 }
 
 /// At least `rows` of a value.
