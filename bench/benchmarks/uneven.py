@@ -154,7 +154,7 @@ class Bench:
         for switch in self.switches:
             if switch == "on":
                 # The leader's shares are still those of the last case, and take some seconds to follow the load.
-                self.run_close(switch, os.devnull, "--decks", "1", "--read-only")
+                self.run_close(switch, os.devnull, "--decks", "2", "--read-only")
             self.run(case, switch)
 
     def kill_victim(self):

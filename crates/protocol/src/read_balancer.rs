@@ -3,7 +3,7 @@
 //! Each segment links two hosts: its primary's and its mirror's. Each has a *mirror share*, the fraction of its reads
 //! that the mirror is to answer. The share rises while the primary's host is clearly the busier of the two, and falls
 //! otherwise. A host that takes on work becomes busier than its own neighbours and passes some on, so load diffuses
-//! along the chain of mirrors, and in an even cluster every share stays at or near zero.
+//! along the chain of mirrors, and in an even cluster no share rises above zero.
 //!
 //! A query must take one copy of each segment, so the shares are rounded for it. Each host's rounding error is carried
 //! to the next segment and the next query, which keeps the queries that run together from all overloading one host.
@@ -21,7 +21,9 @@ const LEAN_TO_PRIMARY: f64 = 0.15;
 /// Added to the load of each pair of hosts, so that differences between nearly idle hosts count for little.
 const NEGLIGIBLE_LOAD: f64 = 2.0;
 /// How far one adjustment moves a share, for each unit of imbalance.
-const GAIN: f64 = 0.15;
+const GAIN: f64 = 0.1;
+/// A share may fall this far below zero, so that only a lasting imbalance moves any read, and noise does not.
+const LOWEST_SHARE: f64 = -0.2;
 /// A share takes effect only through new queries. With fewer than this since the last adjustment, the next is smaller,
 /// or the shares would overshoot while long queries were still running where they began.
 const QUERIES_FOR_FULL_GAIN: u32 = 10;
@@ -37,7 +39,6 @@ pub struct MemberHosts {
 
 #[derive(Debug, Default)]
 pub struct ReadBalancer {
-    /// Only the segments whose share is above zero.
     shares: BTreeMap<SegmentId, Share>,
     /// For each class of queries and each host, how many more jobs the host has been given than the shares call for.
     excess_jobs: BTreeMap<(u32, HostId), f64>,
@@ -58,16 +59,16 @@ impl ReadBalancer {
         let queries = std::mem::take(&mut self.queries_since_adjustment).min(QUERIES_FOR_FULL_GAIN);
         let gain = GAIN * f64::from(queries) / f64::from(QUERIES_FOR_FULL_GAIN);
         let load_of = |host| loads.get(&host).copied().unwrap_or_default();
-        let adjusted = segments.filter_map(|(segment, hosts)| {
+        let adjusted = segments.map(|(segment, hosts)| {
             let at_primary = load_of(hosts.primary);
             let at_mirror = load_of(hosts.mirror);
             let imbalance = (at_primary - at_mirror) / (at_primary + at_mirror + NEGLIGIBLE_LOAD);
             let old = self.shares.get(&segment).filter(|share| share.hosts.mirror == hosts.mirror);
-            let fraction = old.map_or(0.0, |share| share.fraction) + gain * (imbalance - LEAN_TO_PRIMARY);
-            (fraction > 0.0).then_some((segment, Share { hosts, fraction: fraction.min(1.0) }))
+            let fraction = old.map_or(LOWEST_SHARE, |share| share.fraction) + gain * (imbalance - LEAN_TO_PRIMARY);
+            (segment, Share { hosts, fraction: fraction.clamp(LOWEST_SHARE, 1.0) })
         });
         self.shares = adjusted.collect();
-        if self.shares.is_empty() {
+        if self.shares.values().all(|share| share.fraction <= 0.0) {
             self.excess_jobs.clear();
         }
     }
@@ -78,7 +79,9 @@ impl ReadBalancer {
         self.queries_since_adjustment = self.queries_since_adjustment.saturating_add(1);
         let class = work.as_millis().max(1).ilog(CLASS_RATIO);
         let choose = |segment| {
-            let Some(&Share { hosts, fraction }) = self.shares.get(segment) else { return false };
+            let Some(&Share { hosts, fraction }) = self.shares.get(segment).filter(|share| share.fraction > 0.0) else {
+                return false;
+            };
             let excess_at = |host| self.excess_jobs.get(&(class, host)).copied().unwrap_or_default();
             // This choice minimises the sum of the squares of the two hosts' errors.
             let takes_mirror = fraction + (excess_at(hosts.primary) - excess_at(hosts.mirror)) / 2.0 > 0.5;
