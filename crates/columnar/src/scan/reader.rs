@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use model::{Layout, Result};
 
 use crate::VisibleFile;
-use crate::encoding::{EncodedBlock, SLACK};
+use crate::encoding::{Dictionary, EncodedBlock, SLACK, Tables, TokenDecoder, ill_formed};
+use crate::file::Extent;
 use crate::footer::{BlockEntry, Footer};
 
 /// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
@@ -27,6 +28,8 @@ pub(crate) struct BlockReader {
     last: Option<u32>,
     /// How many blocks in a row have been asked for. It outlasts `forget`, as a guess at what comes next.
     streak: usize,
+    /// The last vocabulary that was needed, with its file's key and its place there. It outlasts `forget` too.
+    tokens: Option<((u64, Extent), TokenDecoder)>,
 }
 
 /// The blocks that the scan will come to next, and how many bytes a reader may hold for them.
@@ -50,7 +53,7 @@ impl BlockReader {
 
     pub fn read_alone<'a>(
         &'a mut self,
-        file: &VisibleFile,
+        file: &'a VisibleFile,
         footer: &'a Footer,
         column: (usize, Layout),
         block: u32,
@@ -61,7 +64,7 @@ impl BlockReader {
 
     pub fn read<'a>(
         &'a mut self,
-        file: &VisibleFile,
+        file: &'a VisibleFile,
         footer: &'a Footer,
         (column, layout): (usize, Layout),
         block: u32,
@@ -90,13 +93,21 @@ impl BlockReader {
             extent.check_or_replace(&*file.bytes, bytes)?;
             (self.last, self.streak) = (Some(block), self.streak + 1);
         }
+        let vocabulary = index.vocabulary.map(|extent| (file.bytes.cache_key(), extent));
+        self.tokens.take_if(|(known, _)| Some(*known) != vocabulary);
+        if let Some(id @ (_, extent)) = vocabulary.filter(|_| self.tokens.is_none()) {
+            self.tokens = Some((id, TokenDecoder::new(&extent.read(&*file.bytes)?).ok_or_else(ill_formed)?));
+        }
         Ok(EncodedBlock {
             layout,
             rows: footer.block_rows(block as usize) as usize,
             zone: entry.zone,
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
-            dictionary: index.dictionary.as_ref(),
-            symbols: index.symbols.as_ref(),
+            dictionary: match index.paged_dictionary(block) {
+                Some(dictionary) => Some(Dictionary::Paged(dictionary, &*file.bytes)),
+                None => index.dictionary.as_ref().map(Dictionary::InFooter),
+            },
+            tables: Tables { symbols: index.symbols.as_ref(), tokens: self.tokens.as_ref().map(|(_, tokens)| tokens) },
         })
     }
 

@@ -15,7 +15,8 @@ mod join_tree;
 mod leaves;
 mod motion;
 mod order;
-mod running;
+mod percentiles;
+mod ranges;
 mod totals;
 mod union;
 mod window;
@@ -53,9 +54,6 @@ pub struct Planner<'a> {
     definitions: Vec<cte::Definition>,
     /// The CTEs whose rows change with each round of a recursion that is being planned.
     changing: Vec<CteId>,
-    /// Whether the planner is inside a window that was already cut into pieces, and must not cut it again. See
-    /// [`running`].
-    is_in_pieces: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
     /// The mean size of each column of the scans that have been placed.
@@ -122,7 +120,6 @@ fn place_once(
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
-        is_in_pieces: false,
         has_partial_copies,
         scanned_widths: HashMap::new(),
         outputs,
