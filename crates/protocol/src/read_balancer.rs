@@ -16,8 +16,8 @@ use std::time::Duration;
 use model::{HostId, SegmentId};
 
 /// The imbalance at which a share holds steady. It keeps reads on the primaries, whose files are in the page cache,
-/// until their host has about a third more load.
-const LEAN_TO_PRIMARY: f64 = 0.15;
+/// until their host has about a fifth more load.
+const LEAN_TO_PRIMARY: f64 = 0.1;
 /// Added to the load of each pair of hosts, so that differences between nearly idle hosts count for little.
 const NEGLIGIBLE_LOAD: f64 = 2.0;
 /// How far one adjustment moves a share, for each unit of imbalance.
