@@ -77,6 +77,14 @@ pub enum Operator {
     Project(Vec<(Column, Expr)>),
     /// Inputs: the probe side, then the build side.
     Join(Join),
+    /// Inputs: the rows that it passes on, then a source of keys. The source is read first, and makes a run-time filter
+    /// for the first input. It runs on all segments.
+    Prefilter(Prefilter),
+    /// Tests rows that no scan could, such as those with a computed key, against a run-time filter. It keeps their order.
+    ApplyFilter {
+        id: RuntimeFilterId,
+        key: Vec<Expr>,
+    },
     /// Has the keys and the aggregates. Without keys it outputs one row, even for no input.
     ///
     /// A `partial` one may output a group many times, and so never spills; its aggregates are all decomposable.
@@ -259,6 +267,33 @@ pub struct RuntimeFilter {
     /// Present if a scan may read rows that another site will join, and this site has only a share of the build
     /// side. The sites then unite their summaries under this id, and filter by the union.
     pub exchange: Option<MotionId>,
+    /// Present if the filter is to be made again, larger, should its keys saturate it.
+    pub enlargement: Option<Enlargement>,
+    /// Whether it rejects its keys instead of all others. It then has one integer key, and is used only if it is exact.
+    pub is_negated: bool,
+}
+
+impl RuntimeFilter {
+    /// Makes a filter that is not yet connected to any scan, and so has no id of its own.
+    pub fn new(basis: FilterBasis, exchange: Option<MotionId>) -> Self {
+        Self { id: RuntimeFilterId(0), basis, exchange, enlargement: None, is_negated: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Enlargement {
+    /// A larger filter would cost more to make and send than the rows that it is applied to could repay.
+    pub most_bytes: u64,
+    /// Present if the filter is exchanged. The sites agree on a size under the first id, and unite under the second.
+    pub exchanges: Option<(MotionId, MotionId)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Prefilter {
+    /// The `probe` expressions are over the first input, and the `build` expressions over the source.
+    pub keys: Vec<JoinKey>,
+    /// It is made of all of the keys, and always exchanged.
+    pub filter: RuntimeFilter,
 }
 
 /// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a
@@ -357,6 +392,18 @@ pub enum Routing {
         keys: Vec<Expr>,
         hot: HotKeys,
     },
+    /// For a join's build side. Each sender broadcasts its first `cap` rows, and redistributes any others by `keys`. The sites
+    /// then use the motion `agreement` to learn whether any had others. If none had, they bypass the motion `standby`.
+    CappedBroadcast {
+        keys: Vec<Expr>,
+        cap: u64,
+        standby: MotionId,
+        agreement: MotionId,
+    },
+    /// For the probe side of the same join, from all segments. It redistributes by `keys`, unless it is bypassed.
+    Standby {
+        keys: Vec<Expr>,
+    },
     /// To any receiver, evenly.
     RoundRobin,
     /// To the segment that this `Int4` column names.
@@ -381,6 +428,15 @@ pub enum HotKeys {
 }
 
 impl Operator {
+    /// The run-time filters that it makes of its second input, for its first.
+    pub fn runtime_filters(&self) -> &[RuntimeFilter] {
+        match self {
+            Operator::Join(join) => &join.runtime_filters,
+            Operator::Prefilter(prefilter) => std::slice::from_ref(&prefilter.filter),
+            _ => &[],
+        }
+    }
+
     /// The sites that run one of its inputs, given those that run it.
     pub fn input_gang(&self, position: usize, gang: Gang) -> Gang {
         match self {
@@ -398,6 +454,8 @@ impl Operator {
             | Operator::Filter(_)
             | Operator::Project(_)
             | Operator::Join(_)
+            | Operator::Prefilter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Aggregate { .. }
             | Operator::Window(_)
             | Operator::PiecewiseWindow(_)
@@ -422,6 +480,10 @@ impl Node {
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Node)) {
         visitor(self);
         self.inputs.iter().for_each(|input| input.visit(visitor));
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(self.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. }))
     }
 
     pub fn column_ids(&self) -> Vec<ColumnId> {
@@ -490,4 +552,34 @@ pub struct NodeMetrics {
     pub busy_nanos: u64,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+}
+
+/// What one site has seen of one node so far, for comparing with the planner's estimates.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    pub node: NodeId,
+    pub rows: u64,
+    /// It is 1 once the node has output all of its rows. Before that it is the share read for a scan, and otherwise 0.
+    pub done: f64,
+    pub busy_nanos: u64,
+    /// For a redistribution: how many of the rows that this site sent had their keys sampled ...
+    pub sampled_keys: u32,
+    /// ... and the [`model::distribution`] hashes that the sample has more than once, with their counts.
+    pub repeated_keys: Vec<(u64, u32)>,
+    pub sample: Option<ScanSample>,
+}
+
+impl NodeObservation {
+    pub fn unopened(node: NodeId) -> Self {
+        Self { node, rows: 0, done: 0.0, busy_nanos: 0, sampled_keys: 0, repeated_keys: Vec::new(), sample: None }
+    }
+}
+
+/// The outcome of trying a scan's filters, without its run-time filters, on a few blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanSample {
+    /// The rows on this site from which those that were tried were drawn.
+    pub population: u64,
+    pub tried: u64,
+    pub passed: u64,
 }

@@ -34,6 +34,8 @@ impl Validator {
         check_columns(node)?;
         self.check_sites(node, gang)?;
         for (position, input) in node.inputs.iter().enumerate() {
+            let is_build_side = position == 1 && matches!(node.operator, Operator::Join(_));
+            require(is_build_side || cap_of(input).is_none(), node, "a capped broadcast is a build side")?;
             self.check(input, node.operator.input_gang(position, gang))?;
         }
         Ok(())
@@ -42,12 +44,17 @@ impl Validator {
     fn check_sites(&mut self, node: &Node, gang: Gang) -> Result<()> {
         let require = |holds: bool, claim: &str| require(holds, node, claim);
         match &node.operator {
-            Operator::Scan(_) | Operator::Fetch(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
+            Operator::Fetch(fetch) => require(
+                gang != Gang::Coordinator && is_at_home(&node.inputs[0], fetch.row_id, gang),
+                "a row is fetched where it was scanned",
+            ),
+            Operator::Scan(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
             Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
             Operator::OnlyOn(_)
+            | Operator::Prefilter(_)
             | Operator::Series { split: true, .. }
             | Operator::PiecewiseWindow(_)
             | Operator::RangePartition(_)
@@ -76,6 +83,7 @@ impl Validator {
                     JoinKind::Right | JoinKind::RightSemi | JoinKind::RightAnti => &[1],
                     _ => &[0],
                 };
+                require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
                 let is_repeated =
                     |side: &usize| is_copied(&node.inputs[*side]) && is_surely_spread(&node.inputs[1 - side]);
                 require(!preserved.iter().any(is_repeated), "a preserved row is on one site")
@@ -103,6 +111,7 @@ impl Validator {
             | Operator::ReadParquet { .. }
             | Operator::Series { .. }
             | Operator::Filter(_)
+            | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Aggregate { .. }
             | Operator::Window(_)
@@ -131,9 +140,36 @@ fn check_columns(node: &Node) -> Result<()> {
     Ok(())
 }
 
+/// Whether the last motion that a row id went through, if any, could have taken it to the segment that made it.
+fn is_at_home(node: &Node, row_id: Column, gang: Gang) -> bool {
+    match &node.operator {
+        Operator::Motion(motion) => matches!(motion.routing, Routing::Explicit(_)) || matches!(gang, Gang::One(_)),
+        _ => node.inputs.iter().all(|input| !input.columns.contains(&row_id) || is_at_home(input, row_id, gang)),
+    }
+}
+
 fn is_copied(node: &Node) -> bool {
     let Operator::Motion(Motion { routing, .. }) = &node.operator else { return false };
-    matches!(routing, Routing::Broadcast | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. })
+    matches!(
+        routing,
+        Routing::Broadcast | Routing::CappedBroadcast { .. } | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. }
+    )
+}
+
+/// The standby motion that a build side needs, if it is a capped broadcast.
+fn cap_of(build: &Node) -> Option<MotionId> {
+    match build.operator {
+        Operator::Motion(Motion { routing: Routing::CappedBroadcast { standby, .. }, .. }) => Some(standby),
+        _ => None,
+    }
+}
+
+fn standby_of(probe: &Node) -> Option<MotionId> {
+    match probe.operator {
+        Operator::Motion(Motion { id, routing: Routing::Standby { .. }, .. }) => Some(id),
+        Operator::With { .. } => standby_of(&probe.inputs[1]),
+        _ => None,
+    }
 }
 
 fn is_surely_spread(node: &Node) -> bool {

@@ -10,6 +10,7 @@ mod collective;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;
+pub mod observation;
 pub mod phases;
 mod pipeline;
 pub mod progress;

@@ -31,6 +31,10 @@ impl Run {
         if self.is_skipped(node) {
             return Ok(vec![stream::nothing()]);
         }
+        if self.is_bypassed(node) {
+            let workers = self.open(&node.inputs[0], gang, width)?;
+            return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
+        }
         let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
         let shares_state = node.operator.properties().shares_state;
@@ -90,6 +94,18 @@ impl Run {
                     return Ok(vec![stream::nothing()]);
                 }
                 Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
+            }
+            Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
+                let workers = input(0)?;
+                if let Operator::ApplyFilter { id, key } = &node.operator
+                    && let Some(filter) = self.filters.lock().get(id).map(join::ReadyFilter::filter)
+                {
+                    return workers
+                        .into_iter()
+                        .map(|rows| join::apply_filter(node, key, &filter, context, rows))
+                        .collect();
+                }
+                Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?))
             }
             Operator::Aggregate { partial: true, .. } => {
                 let workers = input(0)?;

@@ -3,17 +3,18 @@
 //! Invariant: everything that the query holds here is owned by the future of [`crate::Executor::run`] or by tasks that it
 //! owns, so dropping that future frees it all.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
-use model::{Batch, Result, Rule, Site, SqlError, SqlState};
+use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
 use plan::logical::CteId;
-use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, RuntimeFilterId};
+use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
 use tokio::sync::mpsc;
 
 use crate::operator::{Breaker, Collective, Writer};
@@ -51,6 +52,8 @@ pub struct Run {
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
     /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
     skipped: Mutex<HashSet<NodeId>>,
+    /// The standby motions that have turned out not to be needed. Their rows stay where they are.
+    bypassed: Mutex<HashSet<MotionId>>,
     most_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
@@ -71,6 +74,7 @@ impl Run {
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
             skipped: Mutex::default(),
+            bypassed: Mutex::default(),
             most_workers,
             results,
         }
@@ -115,7 +119,9 @@ impl Run {
                 } else {
                     feeders.await?;
                 }
+                self.filters.lock().retain(|_, filter| !filter.is_spent);
                 if let Sink::Build(node) = phase.sink {
+                    self.settle_capped_broadcast(node).await?;
                     self.skip_probe_side_if_empty(node).await?;
                 }
             }
@@ -127,12 +133,36 @@ impl Run {
         self.skipped.lock().contains(&node.id)
     }
 
+    pub fn is_bypassed(&self, node: &Node) -> bool {
+        matches!(node.operator, Operator::Motion(Motion { id, routing: Routing::Standby { .. }, .. })
+            if self.bypassed.lock().contains(&id))
+    }
+
+    /// Decides whether the probe side of the join `node` may stay where it is. Every site calls this after its build phase.
+    async fn settle_capped_broadcast(&self, node: &Node) -> Result<()> {
+        let build = &node.inputs[1];
+        let Operator::Motion(Motion { routing: Routing::CappedBroadcast { standby, agreement, .. }, .. }) =
+            build.operator
+        else {
+            return Ok(());
+        };
+        let is_within_cap = !self.local.meter(build).has_passed_cap.load(Relaxed);
+        if join::is_true_everywhere(&self.local, agreement, is_within_cap).await? {
+            self.bypassed.lock().insert(standby);
+        } else {
+            self.local.context.rules.record(Rule::CappedBroadcast);
+            // The filters were planned for a build side that is whole on every site. Each now lacks other sites' keys.
+            self.filters.lock().retain(|id, _| node.operator.runtime_filters().iter().all(|filter| filter.id != *id));
+        }
+        Ok(())
+    }
+
     /// Every site calls this after the join's build phase, whether or not it runs the join.
     async fn skip_probe_side_if_empty(&self, node: &Node) -> Result<()> {
         let Operator::Join(Join { emptiness_exchange: Some(motion), .. }) = node.operator else { return Ok(()) };
         let has_rows =
             matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
-        if join::is_empty_everywhere(&self.local, motion, !has_rows).await? {
+        if join::is_true_everywhere(&self.local, motion, !has_rows).await? {
             self.local.context.rules.record(Rule::ProbeSideSkipping);
             node.inputs[0].visit(&mut |below| {
                 self.skipped.lock().insert(below.id);
@@ -148,7 +178,9 @@ impl Run {
             if self.is_skipped(node) {
                 return Ok(());
             }
-            if let Operator::Motion(motion) = &node.operator {
+            if let Operator::Motion(motion) = &node.operator
+                && !self.is_bypassed(node)
+            {
                 let feeders = self.feed(&node.inputs[0], motion.senders, width);
                 let feeders = try_join(feeders, motion::relay(&self.local, node, motion, gang));
                 if !self.local.grid.contains(motion.senders, self.local.here) {
@@ -160,9 +192,14 @@ impl Run {
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
             }
-            if let Operator::Join(join) = &node.operator {
-                // Every scan that could use them has been opened by now.
-                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+            // Every scan that could use them has been opened by now. One that still runs ends with this phase.
+            for made in node.operator.runtime_filters() {
+                if let Entry::Occupied(mut filter) = self.filters.lock().entry(made.id) {
+                    filter.get_mut().is_spent = true;
+                    if !filter.get().is_in_use() {
+                        filter.remove();
+                    }
+                }
             }
             Ok(())
         })
@@ -172,14 +209,28 @@ impl Run {
         match phase.sink {
             Sink::Build(node) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites)?;
+                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, &self.local.tuning)?;
                 self.write_all(node, workers, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
-                    let (id, ready) = filter.complete(&self.local).await?;
-                    self.filters.lock().insert(id, ready);
+                    self.complete_filter(filter).await?;
                 }
+            }
+            Sink::Prefilter(node) => {
+                let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
+                let memory = &self.local.meter(node).memory;
+                let sites = self.local.grid.size(phase.gang).into();
+                let filter = join::FilterCollector::new(
+                    &plan.filter,
+                    phase.input.estimated_rows,
+                    sites,
+                    memory,
+                    &self.local.tuning,
+                );
+                let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
+                self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
+                self.complete_filter(filter).await?;
             }
             Sink::Breaker(node, kind) => {
                 let setup = self.local.setup(node, width);
@@ -223,6 +274,12 @@ impl Run {
                 self.run_workers(workers.into_iter().map(deliver).collect()).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn complete_filter(&self, filter: join::FilterCollector) -> Result<()> {
+        let ready = filter.complete(&self.local).await?;
+        self.filters.lock().extend(ready);
         Ok(())
     }
 

@@ -128,6 +128,25 @@ fn a_composite_foreign_key_is_not_taken_for_two_independent_ones() {
 }
 
 #[test]
+fn a_value_that_is_frequent_on_both_sides_of_a_join_counts_with_all_its_pairs() {
+    let rows = freight().estimate("SELECT 1 FROM shipment a JOIN shipment b USING (shipper_id)");
+    assert!(rows >= 3e6 * 3e6, "{rows}");
+}
+
+#[test]
+fn the_merged_key_of_a_full_join_has_the_values_of_one_side() {
+    let full = "(SELECT shipment_id, lane_id FROM shipment) a FULL JOIN shipment b USING (shipment_id, lane_id)";
+    let rows = freight().estimate(&format!("SELECT DISTINCT lane_id FROM {full}"));
+    assert_eq!(rows.round(), 20e3);
+}
+
+#[test]
+fn ntile_has_as_many_values_as_tiles() {
+    let tiles = "SELECT ntile(10) OVER (PARTITION BY lane_id ORDER BY weight_kg) FROM shipment";
+    assert_eq!(freight().estimate(&format!("SELECT DISTINCT * FROM ({tiles}) t")).round(), 10.0);
+}
+
+#[test]
 fn both_ends_of_a_range_are_judged_together() {
     let rows = freight().estimate("SELECT 1 FROM shipment WHERE booked_date BETWEEN '2025-12-01' AND '2025-12-07'");
     assert!((90e3..100e3).contains(&rows), "{rows}");
@@ -178,4 +197,26 @@ fn a_scan_is_filtered_by_a_subquerys_bound_and_by_a_calendars_days() {
         let plan = freight().explain(sql);
         assert!(plan.contains("Runtime Filter: shipment_event.event_time in"), "{plan}");
     }
+}
+
+#[test]
+fn a_large_build_side_is_filtered_by_the_keys_of_a_selective_probe_side() {
+    let sql = "SELECT (SELECT p.amount FROM payment p WHERE p.invoice_id = l.invoice_id) FROM invoice_line l WHERE
+               l.shipper_id = 777";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Single Join
+            Hash Cond: l.invoice_id = p.invoice_id
+            ->  Scan on invoice_line l
+                  Filter: l.shipper_id = 777
+            ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                  Hash Key: p.invoice_id
+                  ->  Prefilter
+                        Builds: rf0 from l.invoice_id (exchanged)
+                        ->  Project
+                              ->  Scan on payment p
+                                    Runtime Filter: p.invoice_id in rf0
+                        ->  Scan on invoice_line l
+                              Filter: l.shipper_id = 777
+    ");
 }

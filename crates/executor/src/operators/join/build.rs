@@ -1,35 +1,43 @@
 //! Collects a join's build side, in memory for as long as the broker lends it.
 //!
-//! When it does not, half of the partitions that are still in memory go to disk, as often as it takes.
+//! When it does not, or when its rows are narrow and a look-up would mostly wait for memory, all rows are split into partitions
+//! to be joined later. That costs a copy of the probe side too. So if that side is much the larger, only half of the
+//! partitions that are still resident are put off, as often as it takes.
 //!
 //! Invariant: every row reaches the run-time filters before it is kept or spilled, so they cover both.
 
 use std::sync::Arc;
 
-use columnar::KeyFilterBuilder;
 use memory::{Account, Reservation};
 use model::{Batch, Result, Rule};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 
-use super::filters::LocalFilter;
+use super::filters::{FilterCollector, FilterWriter};
 use super::gatherer::Gatherer;
 use super::key_set::KeySet;
+use super::partitions::{Partitions, Splitter, fan_out};
 use super::spec::JoinSpec;
-use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
+use super::spill::{CHUNK_BYTES, PartitionedJoin};
 use super::table::{BuildRows, Table};
 use super::{Built, Spilled, keys};
+use crate::job::Tuning;
 use crate::operator::{Setup, Writer};
 use crate::rowset::spool::compact;
 
 const FIRST_THINNING: usize = 1 << 16;
+/// In a larger hash table, a look-up costs more than partitioning a narrow row does.
+const LARGEST_UNPARTITIONED_BYTES: usize = 8 << 20;
+/// A row is narrow if it takes no more than this in a table, of which the index is about half.
+const NARROW_ROW_BYTES: usize = 56;
+/// With this many probe rows for each build row, partitioning them all is a last resort.
+const MANY_PROBES: f64 = 8.0;
 
 pub struct Builder {
     spec: Arc<JoinSpec>,
     memory: Account,
-    filters: Vec<RuntimeFilter>,
+    filters: Vec<FilterCollector>,
     gatherers: Arc<[Gatherer]>,
-    sites: usize,
     collected: Arc<Mutex<Collected>>,
 }
 
@@ -40,17 +48,19 @@ struct Collected {
     /// If only keys matter, repeats are dropped when there are this many rows.
     thin_at: usize,
     held: Reservation,
-    /// The partitions below this number are in memory.
+    /// The planner's estimate for this site.
+    expected_rows: usize,
+    /// Whether all rows may be partitioned at once, even if some would fit in memory.
+    may_partition: bool,
+    /// The partitions below this number are in `rows`.
     resident: usize,
     /// Present once something has been spilled.
     splitter: Option<Splitter>,
-    /// What the finished workers gathered.
-    filters: Option<Vec<KeyFilterBuilder>>,
 }
 
 impl Builder {
     /// `sites` is how many run the join.
-    pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
+    pub fn new(node: &Node, setup: &Setup, sites: usize, tuning: &Tuning) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
         let spec = JoinSpec::new(node, join, &setup.context)?;
         let is_key_set = spec.needs_only_keys()
@@ -62,44 +72,49 @@ impl Builder {
             rows: BuildRows::new(&spec),
             thin_at: if spec.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
             held: setup.memory.reservation(),
-            resident: PARTITIONS,
+            expected_rows: node.inputs[1].estimated_rows as usize / sites,
+            // A join on one site may be in a recursion, whose rounds can share only a table that is whole.
+            may_partition: sites > 1 && !spec.nulls_equal.is_empty() && spec.probes_per_row < MANY_PROBES,
+            resident: 0,
             splitter: None,
-            filters: None,
         };
-        let filters = join.runtime_filters.clone();
+        let collector = |filter: &RuntimeFilter| {
+            FilterCollector::new(filter, node.inputs[1].estimated_rows, sites, &setup.memory, tuning)
+        };
+        let filters = join.runtime_filters.iter().map(collector).collect();
         let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &spec, &setup.context);
-        let gatherers = filters.iter().map(gatherer).collect::<Result<_>>()?;
+        let gatherers = join.runtime_filters.iter().map(gatherer).collect::<Result<_>>()?;
         let collected = Arc::new(Mutex::new(collected));
-        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, sites, collected })
+        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
+        let writer = |(collector, gatherer): (&FilterCollector, &Gatherer)| {
+            collector.writer(gatherer.empty_filter(collector.small_bytes))
+        };
         Box::new(BuildWriter {
             spec: self.spec.clone(),
             memory: self.memory.clone(),
             collected: self.collected.clone(),
             gatherers: self.gatherers.clone(),
-            filters: self.gatherers.iter().map(Gatherer::empty_filter).collect(),
-            filters_held: self.memory.reservation(),
+            filters: self.filters.iter().zip(self.gatherers.iter()).map(writer).collect(),
         })
     }
 
     /// Call it when every writer has finished.
-    pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
-        let Self { spec, memory, filters, sites, collected, .. } = self;
+    pub fn finish(self) -> Result<(Built, Vec<FilterCollector>)> {
+        let Self { spec, memory, filters, collected, .. } = self;
         let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
         collected.flush(&spec)?;
         collected.fit(&spec, &memory)?;
-        let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
+        let Collected { key_set, rows, held, resident, splitter, .. } = collected;
         debug_assert!(key_set.is_none() || rows.rows() == 0, "a key set must stand for all of the build rows");
         let table = match key_set {
             Some(set) => Table::of_key_set(set, held),
             None => rows.into_table(&spec, held)?,
         };
-        let probe_files = || PartitionFiles::new(0, &memory);
-        let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
-        let local = |(plan, builder)| LocalFilter::new(plan, builder, sites, &memory);
-        let filters = filters.into_iter().zip(gathered.into_iter().flatten()).map(local).collect();
+        let partitions = splitter.map(|splitter| PartitionedJoin::new(splitter.into_partitions(), &memory));
+        let spilled = partitions.map(|partitions| Spilled { resident, partitions: Arc::new(partitions) });
         Ok((Built { spec, memory, table: Arc::new(table), spilled }, filters))
     }
 }
@@ -145,11 +160,19 @@ impl Collected {
     fn fit(&mut self, spec: &JoinSpec, memory: &Account) -> Result<()> {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
+        let may_partition = self.may_partition && spec.rules.is_enabled(Rule::PartitionedHashJoin);
+        must_yield |= may_partition
+            && self.held.size() > LARGEST_UNPARTITIONED_BYTES
+            && self.rows.table_bytes(spec) <= NARROW_ROW_BYTES * self.rows.rows()
+            && self.rows.needs_hashing(spec);
         while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(spec, &mut self.held)) {
-            self.resident = if spec.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
             if self.splitter.is_none() {
-                self.splitter = Some(Splitter::new(PartitionFiles::new(0, memory), memory)?);
+                let growth = (self.expected_rows / self.rows.rows()).max(2);
+                self.resident = fan_out(self.rows.table_bytes(spec).saturating_mul(growth));
+                self.splitter = Some(Splitter::new(Partitions::new(self.resident, 0, memory), memory)?);
             }
+            let is_all = spec.nulls_equal.is_empty() || may_partition && spec.rules.try_fire(Rule::PartitionedHashJoin);
+            self.resident = if is_all { 0 } else { self.resident / 2 };
             let batches = std::mem::replace(&mut self.rows, BuildRows::new(spec)).into_batches();
             batches.into_iter().try_for_each(|batch| self.route(spec, batch))?;
             self.flush(spec)?;
@@ -167,8 +190,7 @@ struct BuildWriter {
     memory: Account,
     collected: Arc<Mutex<Collected>>,
     gatherers: Arc<[Gatherer]>,
-    filters: Vec<KeyFilterBuilder>,
-    filters_held: Reservation,
+    filters: Vec<FilterWriter>,
 }
 
 impl Writer for BuildWriter {
@@ -188,20 +210,14 @@ impl Writer for BuildWriter {
             }
             let batch = compact(&arranged)?;
             for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
-                filter.insert(&gatherer.values(&batch));
+                filter.insert(&gatherer.values(&batch))?;
             }
-            self.filters_held.require(self.filters.iter().map(KeyFilterBuilder::held_bytes).sum())?;
             self.collected.lock().push(&self.spec, &self.memory, batch)?;
         }
         Ok(())
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        let mine = self.filters.into_iter();
-        match &mut self.collected.lock().filters {
-            Some(others) => others.iter_mut().zip(mine).for_each(|(others, mine)| others.merge(mine)),
-            none => *none = Some(mine.collect()),
-        }
-        Ok(())
+        self.filters.into_iter().try_for_each(FilterWriter::finish)
     }
 }
