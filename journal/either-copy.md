@@ -38,11 +38,11 @@ Considered, and not built:
 ## The policy
 
 Each segment has a share of its reads that go to the mirror. Twice a second the share moves by the imbalance of the two hosts' loads, less a constant that leans it to the primary.
-No host's speed is ever estimated: load diffuses until no primary's host has over a third more than its mirror's. A step is smaller when few queries have started since the
+No host's speed is ever estimated: load diffuses until no primary's host has over a fifth more than its mirror's. A step is smaller when few queries have started since the
 last, so that queries of minutes do not make the shares overshoot. That part is reasoned and unit-tested; the queries measured here take seconds.
 
 A query cannot take half a segment. At 8 x 4 with one host halved, the others should have 4.27 each, and a host with 5 would allow only 85%. So the rounding errors are carried
-from one query to the next, by host and by size of query, and the queries that run together overload different hosts. A query costs the leader one map lookup for each segment, and a few more where the share is above zero.
+from one query to the next, by host and by size of query, and the queries that run together overload different hosts. A query costs the leader one more map lookup for each segment, and a few more where the share is above zero.
 
 Five settings were tried with one host halved, one run of 600 queries each. The machine's own speed wandered by 10% between runs, so the last column says more than the throughput.
 
@@ -54,5 +54,44 @@ Five settings were tried with one host halved, one run of 600 queries each. The 
 | 0.05 | 0.07 | the host's jobs | 67,991 | 13% | 88% |
 | 0.10 | 0.30 | their square root | 60,725 | 21% | 84% |
 
-We had guessed that the lean would cost throughput, and that equal time for each job would beat equal queues. Neither showed. A high gain or a small lean only chases noise onto the mirrors.
-The variants were a few lines behind environment variables, and were not committed.
+We had guessed that equal time for each job would beat equal queues. It did not show. A high gain or a small lean chased noise onto the mirrors, and even with the first setting
+an even cluster spent 9% of its processor time there. The variants were a few lines behind environment variables, and were not committed.
+
+So a share may now fall to -0.2, and only a lasting imbalance moves a read. That allowed a lean of 0.1, with a gain of 0.1. The lean compounds at each hop, so it limits how far load travels. In the
+unit test's model of 48 hosts, a half-speed host's work reaches 8 others at a lean of 0.15 and 12 at 0.1, which gives 92% and 93% of the ideal. A large cluster therefore still loses about 7% to one such host.
+
+## Measured
+
+```sh
+bench/benchmarks/uneven.py --rows 60000000 --via sql --decks 4 --draw 7 --backfill-rate 1536KiB
+```
+
+8 hosts x 4 segments on a VM of 8 cores, one core for each host, with the data in memory. The half-speed host had a cgroup quota. Three alternating runs of 400 queries, with 40 clients and the writer.
+No answer was wrong, none failed, and no process passed 99 MiB.
+
+**The VM's own speed nearly doubled during the runs**: the same queries took 109 processor seconds at first and 65 at the end. So the ratios of throughput are poor evidence, and some exceed what is possible.
+The last two columns count the cores that the cluster kept busy instead. That is immune to the drift, but blind to any extra work that reading mirrors causes.
+
+| Case | Rule | Thousands of queries an hour | Median, against even | Cores busy, median | Against even |
+| --- | --- | --- | ---: | ---: | ---: |
+| even | off | 95, 117, 127 | | 6.75 | |
+| even | on | 93, 139, 165 | | 7.25 | |
+| one host at half speed | off | 54, 83, 86 | 71% | 4.43 | 66% |
+| one host at half speed | on | 85, 111, 118 | 80% | 6.46 | 89% |
+| one dead, during backfill | off | 109, 116, 125 | 99% | 5.84 | 87% |
+| one dead, during backfill | on | 125, 134, 136 | 97% | 6.44 | 89% |
+| one dead | off | 116, 131, 121 | 103% | 5.86 | 87% |
+| one dead | on | 126, 141, 123 | 90% | 6.45 | 89% |
+
+- With a half-speed host, the rule gave 1.34 to 1.57 times the throughput of the run just before it. Against the even run of the same round it kept 92%, 80% and 71%, so **the target of 88% is not shown**.
+- With a dead host it gave 2 to 8% more, and during the backfill 9 to 16%.
+- The even cluster is not quite even: the leader shares its host's one core. The rule moves work off that host, so 5 to 6% of the processor time was on mirrors, against 1%.
+- The writer's slowest transaction took 4 to 9 s with the rule on, and 5 to 13 s with it off.
+
+## Not measured, and not understood
+
+- 240 million events, more than 8 hosts, separate machines, and a page cache that holds only part of the data.
+- Backfill at its full rate. A copy held 36 MB, so the rate was cut to make it last for a run, and it then cost almost nothing.
+- **One fault check failed, and the cause is not known.** With `PGOPTIONS='-c ledgerline.force_mirrors=on'`, `bench/robustness/faults --faults 40 --clusters 4` passed, but
+  `--faults 60 --clusters 4 --seed 2 --grid-width 3` did not. After a host's incoming link had been slowed and restored, every read that used its mirrors hung, for 66 s and again for 129 s,
+  until another host was hit. Every site had its job, commits went on, and no answer was wrong. It looks like one connection for rows that stayed open and carried nothing.
