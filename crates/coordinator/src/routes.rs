@@ -1,8 +1,7 @@
 //! Tells a statement which copy of a segment to call, and when to stop waiting for it.
 //!
 //! Invariant: a route names only a member that the log has appointed: the primary or, for a read, a whole mirror.
-//! With no whole copy up there is none, and the
-//! statement is refused rather than answered from part of the data.
+//! With no whole copy up there is none, and the statement is refused rather than answered from part of the data.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;

@@ -81,9 +81,15 @@ impl Network {
         model::version::require(C::SINCE, C::NAME).map_err(CallError::Refused)?;
         let connection = self.connect(to, lane).await;
         let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
+        connection.call(to, call).await
+    }
+}
+
+impl Connection {
+    pub(crate) async fn call<C: Call>(&self, to: &str, call: &C) -> Result<C::Reply, CallError> {
         let lost = || CallError::Lost(format!("the connection to {to} was lost"));
-        let (id, reply) = connection.pending.expect_reply().ok_or_else(lost)?;
-        let waiting = Waiting { connection, id, cancellable: C::CANCELLABLE };
+        let (id, reply) = self.pending.expect_reply().ok_or_else(lost)?;
+        let waiting = Waiting { connection: self, id, cancellable: C::CANCELLABLE };
         let header = Header::Call { id, name: C::NAME.to_owned() };
         waiting.connection.link.send(frame(&header, encode(call).map_err(CallError::Refused)?.into()));
         let reply = reply.await.map_err(|_| lost())?;
@@ -156,13 +162,13 @@ impl Pending {
 }
 
 /// Tells the peer if the caller gives up.
-struct Waiting {
-    connection: Connection,
+struct Waiting<'a> {
+    connection: &'a Connection,
     id: u64,
     cancellable: bool,
 }
 
-impl Drop for Waiting {
+impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let unanswered = self.connection.pending.0.lock().replies.remove(&self.id).is_some();
         if unanswered && self.cancellable {

@@ -1,11 +1,13 @@
-//! The formats of a frame's header, and of the watchdog's call.
+//! The formats of a frame's header, and of the interconnect's own calls.
 
+use bytes::Bytes;
 use model::{QueryId, Site};
 
 use crate::Channel;
 use crate::inbox::{Answer, Notice};
 use crate::link::{Header, StreamId};
 use crate::mailbox::MailboxKey;
+use crate::stalls::Echo;
 use crate::streams::Leg;
 use crate::watchdog::{AtWork, Status};
 
@@ -32,4 +34,5 @@ model::formats! {
     call AtWork(0 => mailbox_keys: Vec<MailboxKey>)
 
     enum Status { 0 => AtWork, 1 => InDoubt, 2 => Gone }
+    #[since(V2)] call Echo(0 => bytes: Bytes)
 }

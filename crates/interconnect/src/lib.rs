@@ -4,7 +4,6 @@
 //! uses. However many queries and motions there are, they share those connections, so sockets and tasks grow
 //! with the cluster and never with the load. A connection that has not been used for half a minute is closed.
 
-mod backoff;
 mod calls;
 mod cipher;
 mod format;
@@ -14,11 +13,13 @@ mod inbox;
 mod link;
 mod mailbox;
 mod network;
+mod stalls;
 mod streams;
+mod tcp;
 mod watchdog;
 
-pub use backoff::limit_backoff;
 pub use calls::CallError;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
+pub use tcp::limit_backoff;
 pub use trust::Credentials;

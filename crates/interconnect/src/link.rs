@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use bytes::buf::Chain;
@@ -144,8 +146,9 @@ impl FrameReader {
         while body.len() < length {
             tokio::select! {
                 biased;
-                read = rest.read_buf(&mut body) => if read? == 0 {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
+                read = rest.read_buf(&mut body) => match read? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    bytes => self.link.count_moved(bytes),
                 },
                 // Whoever is first in the queue takes all the room that there is, while it waits for the rest.
                 () = async { tokio::time::sleep(STALL).await }, if room.is_some() => {
@@ -172,6 +175,9 @@ pub struct Link {
     has_backlog: Notify,
     closed: watch::Sender<bool>,
     last_data_arrival: Mutex<Option<Instant>>,
+    bytes_moved: AtomicU64,
+    /// Whether [`crate::stalls`] is waiting for an echo on this link.
+    is_being_checked: AtomicBool,
 }
 
 impl Link {
@@ -181,6 +187,8 @@ impl Link {
         options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(SILENCE / 2).with_interval(SILENCE / 10))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(SILENCE))?;
+        #[cfg(target_os = "linux")]
+        crate::tcp::avoid_bbr(&options);
         crate::limit_backoff(&options, LONGEST_BACKOFF);
         let (reader, socket) = stream.into_split();
         let source: Box<dyn AsyncRead + Send + Unpin> = match &cipher {
@@ -194,6 +202,8 @@ impl Link {
             has_backlog: Notify::new(),
             closed: watch::Sender::new(false),
             last_data_arrival: Mutex::default(),
+            bytes_moved: AtomicU64::new(0),
+            is_being_checked: AtomicBool::new(false),
         });
         tokio::spawn(link.clone().write_backlog());
         Ok((link.clone(), FrameReader { source, arrivals, link }))
@@ -217,7 +227,10 @@ impl Link {
 
     /// Returns whether there is no more to do for this frame.
     fn write_some(&self, frame: &mut Frame) -> bool {
-        match self.write_without_waiting(frame) {
+        let length = frame.remaining();
+        let outcome = self.write_without_waiting(frame);
+        self.count_moved(length - frame.remaining());
+        match outcome {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
             Err(_) => self.close(),
@@ -270,6 +283,29 @@ impl Link {
 
     pub fn close(&self) {
         self.closed.send_replace(true);
+    }
+
+    /// Makes the kernel drop what it has not yet sent when the socket closes, instead of delivering it.
+    pub fn discard_unsent_on_close(&self) {
+        let _ = socket2::SockRef::from(self.socket.as_ref()).set_linger(Some(Duration::ZERO));
+    }
+
+    /// The bytes that have been handed to the kernel, or read from it.
+    pub fn bytes_moved(&self) -> u64 {
+        self.bytes_moved.load(Relaxed)
+    }
+
+    fn count_moved(&self, bytes: usize) {
+        self.bytes_moved.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Returns false if a check for a stall is already under way.
+    pub fn begin_check(&self) -> bool {
+        !self.is_being_checked.swap(true, Relaxed)
+    }
+
+    pub fn end_check(&self) {
+        self.is_being_checked.store(false, Relaxed);
     }
 
     pub fn has_backlog(&self) -> bool {

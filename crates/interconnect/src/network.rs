@@ -41,6 +41,7 @@ type Dial = Shared<BoxFuture<'static, Result<Connection, String>>>;
 struct Dialled {
     dial: Dial,
     last_used: Instant,
+    last_checked: Instant,
 }
 
 impl Dialled {
@@ -79,6 +80,7 @@ impl Network {
         let address: Arc<str> = if address.ends_with(":0") { bound.to_string().into() } else { address.into() };
         self.runtime.get_or_init(Handle::current);
         crate::watchdog::start(self);
+        crate::stalls::start(self);
         let network = self.clone();
         tokio::spawn(async move {
             loop {
@@ -156,7 +158,8 @@ impl Network {
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
-                dials.insert(to.to_owned(), Dialled { dial: dial.clone(), last_used: Instant::now() });
+                let now = Instant::now();
+                dials.insert(to.to_owned(), Dialled { dial: dial.clone(), last_used: now, last_checked: now });
                 dial
             }
         };
@@ -192,7 +195,7 @@ impl Network {
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
         let now = Instant::now();
         for dials in self.dials.lock().values_mut() {
-            dials.retain(|_, Dialled { dial, last_used }| {
+            dials.retain(|_, Dialled { dial, last_used, .. }| {
                 let Some(Ok(Connection { link, pending })) = dial.peek() else { return dial.peek().is_none() };
                 if !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link)) {
                     *last_used = now;
@@ -205,7 +208,23 @@ impl Network {
         }
     }
 
-    async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
+    /// Begins a check of each connection that has something waiting to be sent, or that has been used since its last
+    /// check if that was more than `routine` ago.
+    pub(crate) fn connections_to_check(&self, routine: Duration) -> Vec<(Address, Connection)> {
+        let now = Instant::now();
+        let mut due = Vec::new();
+        for (address, Dialled { dial, last_used, last_checked }) in self.dials.lock().values_mut().flatten() {
+            let Some(Ok(connection)) = dial.peek() else { continue };
+            let is_routine = *last_used > *last_checked && now >= *last_checked + routine;
+            if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {
+                *last_checked = now;
+                due.push((address.clone(), connection.clone()));
+            }
+        }
+        due
+    }
+
+    pub(crate) async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
         let (link, mut reader) = self.introduce_to(&to).await?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
@@ -226,7 +245,7 @@ impl Network {
 }
 
 /// A link lives as long as its reader.
-struct CloseOnDrop(Arc<Link>);
+pub(crate) struct CloseOnDrop(pub Arc<Link>);
 
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {

@@ -161,6 +161,38 @@ impl Call for Echo {
     const LANE: Lane = Lane::Files;
 }
 
+/// Holds this process's connections to `address` to 20 kB a second, as BBR does after a spell of loss.
+fn make_connections_crawl(address: &str) {
+    use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};
+    let rate: u32 = 20_000;
+    for entry in std::fs::read_dir("/proc/self/fd").unwrap() {
+        let descriptor = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+        // SAFETY: if another test has closed this descriptor meanwhile, asking for its peer only fails.
+        let socket = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+        let peer = socket2::SockRef::from(&socket).peer_addr().ok().and_then(|peer| peer.as_socket());
+        if peer.is_some_and(|peer| peer.to_string() == address) {
+            // SAFETY: the pointer and the length describe one live integer.
+            assert_eq!(
+                unsafe { setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, (&raw const rate).cast(), 4) },
+                0
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_crawls_on_a_sound_network_is_replaced() {
+    let ((client, _), (server, address)) = (peer(1).await, peer(1).await);
+    server.handle(|Echo(bytes)| async move { Ok(bytes) });
+    let long_call = Echo(vec![0; 8 << 20].into());
+    client.call(&address, &long_call).await.unwrap();
+    make_connections_crawl(&address);
+    // At that rate it would take seven minutes.
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(90), client.call(&address, &long_call)).await;
+    assert!(matches!(outcome.expect("the call still hangs"), Err(CallError::Lost(_))));
+    client.call(&address, &long_call).await.unwrap();
+}
+
 /// They are far larger than a socket's buffer, and together larger than the room for frames that are arriving.
 #[tokio::test(flavor = "multi_thread")]
 async fn long_and_short_frames_cross_whole_in_both_directions_at_once_with_and_without_tls() {

@@ -1,0 +1,95 @@
+//! Replaces a connection that has stalled or crawls, while the network beneath it is well.
+//!
+//! The kernel ends a connection only when nothing at all gets through. One that moves a packet now and then lives for ever,
+//! and every query between two processes queues on it, retries included. A clock cannot tell it from a connection on a
+//! full network, or to a busy peer, which must be kept. A new connection can: it shares the network and the peer, and nothing else.
+//!
+//! Invariant: a connection is closed here only after new ones to the same peer have overtaken it several times in a row.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use model::call::{Address, Call, Lane};
+use model::codec::Message;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Network;
+use crate::network::{CloseOnDrop, Connection};
+
+const ROUND: Duration = Duration::from_secs(2);
+/// A connection in use is checked this often even if it has nothing waiting to be sent.
+const ROUTINE_CHECK: Duration = Duration::from_secs(10);
+const TRIAL_BYTES: usize = 256 << 10;
+/// A trial that takes longer is abandoned, so on a full network it costs only a few packets.
+const QUICK_TRIAL: Duration = Duration::from_millis(250);
+const LONGEST_DIAL: Duration = Duration::from_secs(1);
+/// These rounds outlast the longest that a sound connection waits to retransmit after a partition has healed.
+const OVERTAKES_THAT_CONDEMN: u32 = 3;
+
+/// The peer sends these bytes back.
+pub(crate) struct Echo(pub(crate) Bytes);
+
+impl Call for Echo {
+    type Reply = Bytes;
+    const NAME: &'static str = "link_echo";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Watches the connections that this process dials, from now on.
+pub(crate) fn start(network: &Arc<Network>) {
+    network.handle(|Echo(bytes)| std::future::ready(Ok(bytes)));
+    let network = network.clone();
+    tokio::spawn(async move {
+        let turn = Mutex::new(());
+        let mut checks = FuturesUnordered::new();
+        let mut next_round = Instant::now() + ROUND;
+        loop {
+            tokio::select! {
+                Some(()) = checks.next() => continue,
+                () = tokio::time::sleep_until(next_round) => next_round = Instant::now() + ROUND,
+            }
+            if model::version::allows(Echo::SINCE) {
+                let due = network.connections_to_check(ROUTINE_CHECK).into_iter();
+                checks.extend(due.map(|(address, connection)| check(&network, address, connection, &turn)));
+            }
+        }
+    });
+}
+
+/// Returns when an empty echo has passed everything that is queued on the connection, both ways, or it has closed.
+async fn check(network: &Arc<Network>, address: Address, connection: Connection, turn: &Mutex<()>) {
+    let condemn = async {
+        let mut overtakes = 0;
+        while overtakes < OVERTAKES_THAT_CONDEMN {
+            let moved_before = connection.link.bytes_moved();
+            sleep(ROUND).await;
+            let is_crawling = connection.link.bytes_moved() - moved_before < TRIAL_BYTES as u64;
+            let is_overtaken = is_crawling && is_new_connection_quick(network, &address, turn).await;
+            overtakes = if is_overtaken { overtakes + 1 } else { 0 };
+        }
+        tracing::warn!("the connection to {address} has stalled while new ones are quick, and will be replaced");
+        connection.link.discard_unsent_on_close();
+        connection.link.close();
+    };
+    let echo = Echo(Bytes::new());
+    tokio::select! {
+        biased;
+        _ = connection.call(&address, &echo) => {}
+        () = condemn => {}
+    }
+    connection.link.end_check();
+}
+
+async fn is_new_connection_quick(network: &Arc<Network>, address: &str, turn: &Mutex<()>) -> bool {
+    // Trials take turns, so that they neither slow each other nor add much to a full network or a busy peer.
+    let _turn = turn.lock().await;
+    let Ok(Ok(trial)) = timeout(LONGEST_DIAL, network.clone().dial(address.to_owned())).await else { return false };
+    let _close = CloseOnDrop(trial.link.clone());
+    trial.link.discard_unsent_on_close();
+    let echo = Echo(vec![0; TRIAL_BYTES].into());
+    matches!(timeout(QUICK_TRIAL, trial.call(address, &echo)).await, Ok(Ok(_)))
+}

@@ -1,0 +1,45 @@
+//! Options that make a TCP connection recover promptly when its network does.
+
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use nix::libc;
+use socket2::Socket;
+
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+
+/// Limits how long the kernel waits between retransmissions, and between probes of a closed window.
+///
+/// `longest` must be at least a second. An older kernel refuses this, and goes on doubling its waits up to two minutes.
+pub fn limit_backoff(socket: &Socket, longest: Duration) {
+    let milliseconds = longest.as_millis() as libc::c_int;
+    // SAFETY: the pointer and the length describe one live integer.
+    let _refused = unsafe {
+        let length = size_of_val(&milliseconds) as libc::socklen_t;
+        let value = (&raw const milliseconds).cast();
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
+    };
+}
+
+/// Replaces BBR, where that is the machine's default, with a congestion control that reacts to loss.
+///
+/// BBR takes a few seconds of loss for a traffic policer, and then holds the connection to the rate that it had, which can
+/// be a few kilobytes a second, for minutes after the network has recovered. See `journal/a-link-that-crawls.md`.
+#[cfg(target_os = "linux")]
+pub fn avoid_bbr(socket: &Socket) {
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        // CUBIC may need a privilege, and Reno never does.
+        let _refused = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[test]
+fn a_socket_that_had_bbr_has_it_no_longer() {
+    let socket = Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    // A machine that does not offer BBR cannot have it as its default either.
+    let _refused = socket.set_tcp_congestion(b"bbr");
+    avoid_bbr(&socket);
+    assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+}
