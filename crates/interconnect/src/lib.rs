@@ -19,7 +19,8 @@ mod tcp;
 mod watchdog;
 
 pub use calls::CallError;
+pub use inbox::allowance;
 pub use network::Network;
-pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
+pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams, without_large_dictionaries};
 pub use tcp::limit_backoff;
 pub use trust::Credentials;

@@ -5,8 +5,9 @@
 //! buffer joins each target's runs.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, Int16Array, UInt32Array};
 use memory::packing::{NarrowBatch, NarrowColumn};
 use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
@@ -48,6 +49,11 @@ impl Scatter {
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
+        self.push_narrow(&batch.clone().into(), targets)
+    }
+
+    /// The same for rows that are only passing through. Their integers are never widened.
+    pub fn push_narrow(&mut self, batch: &NarrowBatch, targets: &[u16]) -> Result<()> {
         debug_assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
         // A counting sort. Each target's count becomes its start, and moves on to its end as its rows are placed.
         let mut ends = vec![0u32; self.ways];
@@ -60,8 +66,12 @@ impl Scatter {
             *place += 1;
         }
         let order = UInt32Array::from(order);
-        let columns =
-            batch.columns().iter().enumerate().map(|(position, column)| self.gather(position, column, &order));
+        let columns = batch.columns().iter().enumerate().map(|(position, column)| {
+            match self.narrows.then(|| column.reorder(&order)).flatten() {
+                Some(reordered) => Ok(reordered),
+                None => self.gather(position, &column.widen(0..batch.rows())?, &order),
+            }
+        });
         let batch = NarrowBatch::new(columns.collect::<Result<_>>()?, batch.rows());
         self.bytes += batch.held_bytes() + batch.dictionary_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });
@@ -91,6 +101,26 @@ impl Scatter {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Whether the buffer takes no more than `bytes`, and its rows would make a single batch.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        self.bytes <= bytes && self.batches.iter().map(|it| it.batch.flat_bytes()).sum::<usize>() <= MOST_JOINED_BYTES
+    }
+
+    /// Returns all the rows, if there are any, with their targets as a last column of type `Int2`.
+    pub fn into_rows_with_targets(self) -> Result<Option<NarrowBatch>> {
+        let mut targets = Vec::new();
+        for sorted in &self.batches {
+            (0..self.ways).for_each(|target| targets.extend(sorted.run(target).map(|_| target as i16)));
+        }
+        if targets.is_empty() {
+            return Ok(None);
+        }
+        let runs: Vec<_> = self.batches.iter().map(|sorted| (&sorted.batch, 0..sorted.batch.rows())).collect();
+        let mut rows = NarrowBatch::join(&runs)?;
+        rows.push_column((Arc::new(Int16Array::from(targets)) as ArrayRef).into());
+        Ok(Some(rows))
     }
 
     /// Empties the buffer. Each target gets its rows in the order in which they came.
@@ -145,8 +175,6 @@ impl Sorted {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{Int64Array, StringArray};
 
     use super::*;

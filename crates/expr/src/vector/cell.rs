@@ -23,12 +23,30 @@ pub const MAX_BATCH_BYTES: usize = 16 << 20;
 /// Call before making a value, or a batch of values, of this many bytes.
 #[inline]
 pub fn check_size(bytes: usize) -> Result<()> {
-    if bytes <= MAX_BATCH_BYTES {
-        return memory::make_room(bytes);
-    }
-    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+    if bytes <= MAX_BATCH_BYTES { memory::make_room(bytes) } else { Err(too_large(bytes)) }
+}
+
+#[cold]
+fn too_large(bytes: usize) -> SqlError {
+    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
         .detail(format!("An expression would produce {bytes} bytes at once; the limit is {MAX_BATCH_BYTES}."))
-        .hint("Build shorter strings, or spread the text over more rows."))
+        .hint("Build shorter strings, or spread the text over more rows.")
+}
+
+/// Appends to the bytes of a batch, if there is room.
+#[inline]
+pub fn append(out: &mut Vec<u8>, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let bytes = bytes.as_ref();
+    check_size(out.len() + bytes.len())?;
+    out.extend_from_slice(bytes);
+    Ok(())
+}
+
+/// What became of a row whose text or array is written in place.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Written {
+    Value,
+    Null,
 }
 
 /// Unlike a [`Value`], it borrows its text, and a `Decimal` knows its scale.
@@ -182,6 +200,7 @@ impl View {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row & self.row_mask))
     }
 
+    #[inline]
     pub fn int(&self, row: usize) -> i64 {
         let row = row & self.row_mask;
         match &self.source {
@@ -193,6 +212,7 @@ impl View {
         }
     }
 
+    #[inline]
     pub fn float(&self, row: usize) -> f64 {
         match &self.source {
             CellValues::F32(values) => values[row & self.row_mask].into(),
@@ -213,6 +233,7 @@ impl View {
         }
     }
 
+    #[inline]
     pub fn interval(&self, row: usize) -> Interval {
         let CellValues::Interval(values) = &self.source else { self.mismatch() };
         Interval::unpack(values[row & self.row_mask])
@@ -281,13 +302,15 @@ enum Sink {
 struct Strings {
     offsets: Vec<i32>,
     data: Vec<u8>,
+    /// Whether bytes were written that are not yet known to be UTF-8.
+    is_unchecked: bool,
 }
 
 impl Strings {
     fn with_capacity(rows: usize) -> Self {
         let mut offsets = Vec::with_capacity(rows + 1);
         offsets.push(0);
-        Self { offsets, data: Vec::new() }
+        Self { offsets, data: Vec::new(), is_unchecked: false }
     }
 
     #[inline]
@@ -323,6 +346,7 @@ impl Builder {
         Self { sink, nulls: NullBufferBuilder::new(rows), ty }
     }
 
+    #[inline]
     pub fn push(&mut self, cell: &Cell) -> Result<()> {
         match (&mut self.sink, cell, self.ty) {
             (_, Cell::Null, _) => return self.push_null(),
@@ -367,6 +391,18 @@ impl Builder {
         Ok(())
     }
 
+    /// Lets `write` append a text or an array to those that are there. It must leave them as they are.
+    #[inline]
+    pub fn write(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<Written>) -> Result<()> {
+        let (Sink::Text(sink) | Sink::Bytes(sink)) = &mut self.sink else { return Err(self.mismatch()) };
+        sink.is_unchecked = true;
+        let written = write(&mut sink.data)?;
+        check_size(sink.data.len())?;
+        sink.offsets.push(sink.data.len() as i32);
+        self.nulls.append(written == Written::Value);
+        Ok(())
+    }
+
     pub fn push_null(&mut self) -> Result<()> {
         match &mut self.sink {
             Sink::Bool(sink) => sink.append(false),
@@ -398,7 +434,10 @@ impl Builder {
             Sink::Interval(values) => array_of(values, nulls),
             Sink::Text(mut strings) => {
                 let (offsets, data) = strings.finish();
-                // SAFETY: only `push_text` adds to this sink, a whole `str` and its end offset at a time.
+                if strings.is_unchecked {
+                    return Arc::new(StringArray::new(offsets, data, nulls));
+                }
+                // SAFETY: only `push_text` has added to this sink, a whole `str` and its end offset at a time.
                 Arc::new(unsafe { StringArray::new_unchecked(offsets, data, nulls) })
             }
             Sink::Bytes(mut strings) => {
