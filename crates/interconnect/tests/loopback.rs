@@ -174,10 +174,9 @@ fn make_connections_crawl(address: &str) {
         let peer = socket2::SockRef::from(&socket).peer_addr().ok().and_then(|peer| peer.as_socket());
         if peer.is_some_and(|peer| peer.to_string() == address) {
             // SAFETY: the pointer and the length describe one live integer.
-            assert_eq!(
-                unsafe { setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, (&raw const rate).cast(), 4) },
-                0
-            );
+            let outcome =
+                unsafe { setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, (&raw const rate).cast(), 4) };
+            assert_eq!(outcome, 0);
         }
     }
 }
