@@ -12,7 +12,7 @@ use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
 use model::call::Address;
-use model::{Result, SegmentStamp, Site, SqlError, StorageId};
+use model::{Result, Rule, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
@@ -48,7 +48,10 @@ async fn run_share(
 ) -> Result<JobReport> {
     let tables = Arc::new(SegmentTables::at(server, stamp.clone()).await?);
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
-    let report = executor.run(job, role).await?;
+    let mut report = executor.run(job, role).await?;
+    if stamp.mirror.is_some() {
+        report.fired.insert(Rule::MirrorReads);
+    }
     let wrote = tables.statement.finish()?;
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp).await?;
@@ -95,8 +98,14 @@ pub struct SegmentTables {
 impl SegmentTables {
     pub async fn at(server: &Arc<Server>, stamp: SegmentStamp) -> Result<SegmentTables> {
         let store = &server.store;
-        if server.admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon())).await.is_none() {
-            return Err(SqlError::interrupted(format!("segment {} changed its primary", server.segment)));
+        let has_every_file = || store.census().missing == 0;
+        if server
+            .admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon(), has_every_file))
+            .await
+            .is_none()
+        {
+            let role = if stamp.mirror.is_some() { "mirror" } else { "primary" };
+            return Err(SqlError::interrupted(format!("segment {} changed its {role}", server.segment)));
         }
         Ok(SegmentTables {
             statement: Statement::begin(store, stamp)?,

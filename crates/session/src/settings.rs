@@ -111,6 +111,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_encodings", "off", Kind::Bool),
+    setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_replanning", "off", Kind::Bool),
@@ -317,6 +318,10 @@ impl Settings {
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
         }
+    }
+
+    pub(crate) fn forces_mirrors(&self) -> bool {
+        self.is_on("ledgerline.force_mirrors")
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {
