@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::dispatcher::Dispatcher;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
-use crate::rows::{Delivery, Spool, deliver};
+use crate::rows::{Delivery, Spool};
 use crate::status::QueryRecord;
 
 /// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
@@ -61,7 +61,7 @@ pub struct Finished {
     /// The number under which the segments hold what it wrote.
     pub statement: StatementNumber,
     pub reports: Reports,
-    /// The rows that have not been sent to the client.
+    /// The rows, if they were to be kept.
     pub spool: Spool,
 }
 
@@ -232,8 +232,13 @@ impl Attempt<'_> {
         let (results, mut batches) = mpsc::channel(1);
         let delivered = async {
             match self.delivery {
-                Delivery::Stream(outlet) => deliver(batches, spool, Some(outlet), holds_others_up).await,
-                Delivery::Keep => deliver(batches, spool, None, holds_others_up).await,
+                Delivery::Stream(outlet) => outlet.deliver(batches, holds_others_up).await,
+                Delivery::Keep => {
+                    while let Some(batch) = batches.recv().await {
+                        spool.push(batch)?;
+                    }
+                    Ok(())
+                }
                 Delivery::Discard => {
                     while batches.recv().await.is_some() {}
                     Ok(())

@@ -8,7 +8,8 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
-//! | `rows` | carries the result to the client |
+//! | `rows`, `outlet` | hold the result, and carry it to the client |
+//! | `resume` | lets a result go on when its query is run again after some rows have been sent |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `plan_queue` | fetch what the planner needs, and give it a thread |
@@ -18,12 +19,14 @@
 mod attempt;
 mod copy_files;
 mod dispatcher;
+mod outlet;
 mod plan_queue;
 mod probes;
 mod query;
 mod read_view;
 mod registry;
 mod replanning;
+mod resume;
 mod rows;
 mod stage;
 mod statistics;
@@ -31,6 +34,7 @@ mod status;
 
 pub use attempt::Finished;
 pub use dispatcher::Dispatcher;
+pub use outlet::Resumption;
 pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};

@@ -1,15 +1,15 @@
 //! Plans a bound query and runs it, again if need be.
 //!
-//! A query is run again for one of five reasons, and only while its client has seen none of its rows:
+//! A query is run again if a segment was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
+//! leaves those out. For four more reasons, it is run again only while its client has seen none:
 //!
-//! - A segment was lost. The query waits for the failover.
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
 //!   worker and a generous minimum.
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
 //!
-//! Each retry plans the query anew and restarts all of its stages.
+//! Each retry restarts all of the query's stages.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -30,9 +30,11 @@ use tokio::time::Instant;
 use crate::attempt::{Attempt, ClientData, Finished};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
+use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
+use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::status::QueryRecord;
 
@@ -51,11 +53,18 @@ pub struct Dispatch {
     pub tuning: Tuning,
     /// For tests: whether to read every mirror that may answer.
     pub force_mirrors: bool,
+    pub resumption: Resumption,
     /// The session's account, which pays for the plans and the buffered rows.
     pub memory: Account,
     pub record: Arc<QueryRecord>,
     /// Accounts for `query`.
     pub _query_memory: Option<Arc<Reservation>>,
+}
+
+/// The plan of the latest attempt. Once the client has seen a row, the query keeps to it.
+struct ChosenPlan {
+    planned: Arc<Planned>,
+    _memory: Reservation,
 }
 
 /// How the run of one plan ended, if it did not fail.
@@ -78,10 +87,13 @@ impl Dispatch {
     /// Starts the query in the background.
     pub fn stream(self) -> Result<Rows> {
         Rows::running(fields(&self.query), &self.memory.clone(), |outlet| async move {
-            let spool = self.run(&Delivery::Stream(&outlet), None).await?.spool;
+            if self.resumption == Resumption::Forced {
+                outlet.force_interruptions();
+            }
+            self.run(&Delivery::Stream(&outlet), None).await?;
             // Release the snapshot before waiting for the client.
             drop(self);
-            outlet.drain(spool).await;
+            outlet.drain().await;
             Ok(())
         })
     }
@@ -119,24 +131,29 @@ impl Dispatch {
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
     ) -> Result<Finished> {
-        // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
-        // Nor does a failed attempt undo what `set_config` or `pg_cancel_backend` did.
-        let is_repeatable =
-            client_data.is_none() && self.view.work.statements.is_empty() && !self.query.root.has_effect();
+        // A client's data cannot be asked for twice.
+        let is_repeatable = client_data.is_none() && self.is_repeatable();
         let mut give_up_at = None;
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
+        let mut latest = None;
         loop {
+            let rows_before = delivery.rows_accepted();
             let error = tokio::select! {
-                attempt = self.attempt(options, delivery, client_data.take(), memory_retry.is_some()) => match attempt {
+                attempt = self.attempt(options, delivery, client_data.take(), memory_retry.is_some(), &mut latest) => match attempt {
                     Err(error) if error.retry == Retry::AfterInterruption => error,
                     Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
                     outcome => return outcome,
                 },
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
             };
+            // A long query may meet many failures, and each has its own minute.
+            if delivery.rows_accepted() > rows_before {
+                give_up_at = None;
+                pause = Duration::ZERO;
+            }
             if !is_repeatable
-                || delivery.has_begun()
+                || delivery.has_begun() && !(error.retry == Retry::AfterInterruption && delivery.can_resume())
                 || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR)
             {
                 return Err(error);
@@ -146,8 +163,23 @@ impl Dispatch {
                 memory_retry = Some(self.view.leader.permit_memory_retry().await);
             }
             tokio::time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
+            pause = (2 * pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         }
+    }
+
+    /// A lost primary takes a transaction's earlier writes with it. Nor does a failed attempt undo what `set_config` or
+    /// `pg_cancel_backend` did.
+    fn is_repeatable(&self) -> bool {
+        self.view.work.statements.is_empty() && !self.query.root.has_effect()
+    }
+
+    /// Tells the outlet, if there is one, that the rows of this plan come next. The plan may gain some output columns.
+    async fn prepare_outlet(&self, planned: &mut Planned, delivery: &Delivery<'_>) {
+        let Delivery::Stream(outlet) = delivery else { return };
+        let root = &self.query.root;
+        let may_resume = self.resumption != Resumption::Off && self.is_repeatable() && !root.is_volatile();
+        let sort_keys = may_resume.then(|| resume::expose_sort_keys(root, &mut planned.plan.root)).flatten();
+        outlet.prepare(sort_keys, self.tuning.force_spill).await;
     }
 
     /// Returns the plan, and the reservation that accounts for it.
@@ -222,7 +254,13 @@ impl Dispatch {
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
         is_memory_retry: bool,
+        latest: &mut Option<ChosenPlan>,
     ) -> Result<Finished> {
+        if let Some(chosen) = latest
+            && delivery.has_begun()
+        {
+            return self.attempt_of(&self.record, delivery, is_memory_retry).run(chosen.planned.clone(), None).await;
+        }
         // A client's data cannot be asked for twice.
         let may_probe =
             copy_files::load_of(&self.query).is_none() && self.context.rules.is_enabled(Rule::EmptinessProbes);
@@ -239,8 +277,12 @@ impl Dispatch {
                 if !history.revisions.is_empty() {
                     self.context.rules.record(Rule::Replanning);
                 }
-                let (planned, _plan_memory) = self.plan_in(&self.context, options, current, &history.feedback).await?;
+                *latest = None;
+                let (mut planned, plan_memory) =
+                    self.plan_in(&self.context, options, current, &history.feedback).await?;
+                self.prepare_outlet(&mut planned, delivery).await;
                 let planned = Arc::new(Planned { revisions: history.revisions.clone(), ..planned });
+                *latest = Some(ChosenPlan { planned: planned.clone(), _memory: plan_memory });
                 let attempt = self.attempt_of(&self.record, delivery, is_memory_retry);
                 if !self.may_replan(&planned, &history) {
                     return attempt.run(planned, client_data.take()).await.map(Ending::Finished);
@@ -271,7 +313,7 @@ impl Dispatch {
                     history = revised;
                 }
             }
-            assert!(!delivery.has_begun(), "a query is never restarted once its client has seen a row");
+            assert!(!delivery.has_begun(), "only a failure restarts a query whose client has seen a row");
         }
     }
 

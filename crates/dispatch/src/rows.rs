@@ -1,27 +1,21 @@
 //! A result, on its way from a running query to its client.
 //!
 //! A [`Spool`] keeps the first rows in memory and the rest on disk, so it can take a result of any size. Whether
-//! it is asked to is [`deliver`]'s decision: a query normally waits for its client, and runs ahead into the spool
-//! only when waiting would hold up other people.
+//! it is asked to is the [`Outlet`]'s decision.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
-use model::batch::BATCH_BYTES;
 use model::{Batch, ColumnNumber, ObjectId, Result, SqlError, Type, Value};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-/// So much of a result is held back. A query can be run again unseen until its first row has gone to the client.
+use crate::outlet::Outlet;
+
+/// So much of a result is held back. Until its first row has gone to the client, a query can simply start again.
 const HELD_BACK_BYTES: usize = 1 << 20;
-/// How long a query waits for its client, in all, before it asks whether anyone is waiting for it.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// What any running query takes, however few its rows.
 const RUNNING_BYTES: usize = 64 << 10;
-/// The batches that are on their way out of the executor while a query waits for its client.
-const STALLED_BYTES: usize = 3 * BATCH_BYTES;
 
 /// The names and types of a result's columns.
 pub type Fields = Vec<Field>;
@@ -80,11 +74,11 @@ impl Spool {
         Some(Piece::Memory(batch, held))
     }
 
-    fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.memory.is_empty() && self.disk.is_none()
     }
 
-    fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.disk.is_some() || self.held_bytes >= HELD_BACK_BYTES
     }
 }
@@ -104,58 +98,15 @@ impl Delivery<'_> {
     pub(crate) fn has_begun(&self) -> bool {
         matches!(self, Delivery::Stream(outlet) if outlet.is_used())
     }
-}
 
-/// The channel to a client that is reading while the query runs.
-pub struct Outlet {
-    pieces: mpsc::Sender<Piece>,
-    used: AtomicBool,
-}
-
-impl Outlet {
-    /// Whether the client may have seen a row.
-    pub(crate) fn is_used(&self) -> bool {
-        self.used.load(Relaxed)
+    /// Whether the result could go on with the rows of another run.
+    pub(crate) fn can_resume(&self) -> bool {
+        matches!(self, Delivery::Stream(outlet) if outlet.can_resume())
     }
 
-    pub(crate) async fn drain(&self, mut spool: Spool) {
-        while let Some(piece) = spool.pop() {
-            let _ = self.pieces.send(piece).await;
-        }
-    }
-}
-
-/// Moves a query's `batches` through `spool` to `outlet` until they end. The last batches stay in the spool.
-/// Without an outlet, all batches stay there.
-pub(crate) async fn deliver(
-    mut batches: mpsc::Receiver<Batch>,
-    spool: &mut Spool,
-    outlet: Option<&Outlet>,
-    holds_others_up: impl Fn() -> bool,
-) -> Result<()> {
-    let mut waited = Duration::ZERO;
-    let mut runs_ahead = outlet.is_none();
-    let mut stalled = spool.account.reservation();
-    loop {
-        let outlet = outlet.filter(|outlet| !spool.is_empty() && (outlet.is_used() || spool.is_full()));
-        let is_stalled = spool.is_full() && !runs_ahead;
-        let since = tokio::time::Instant::now();
-        tokio::select! {
-            biased;
-            Some((outlet, Ok(slot))) = async { Some((outlet?, outlet?.pieces.reserve().await)) } => {
-                outlet.used.store(true, Relaxed);
-                slot.send(spool.pop().expect("the spool is not empty"));
-            }
-            batch = batches.recv(), if !is_stalled => match batch {
-                Some(batch) => spool.push(batch)?,
-                None => return Ok(()),
-            },
-            () = tokio::time::sleep(PATIENCE), if is_stalled => {}
-        }
-        if is_stalled {
-            waited += since.elapsed();
-            runs_ahead = waited >= PATIENCE && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
-        }
+    /// Counts the rows that no later attempt has to deliver.
+    pub(crate) fn rows_accepted(&self) -> u64 {
+        if let Delivery::Stream(outlet) = self { outlet.rows_accepted() } else { 0 }
     }
 }
 
@@ -194,7 +145,7 @@ impl Rows {
     {
         let _memory = account.require(RUNNING_BYTES)?;
         let (sender, pieces) = mpsc::channel(1);
-        let query = tokio::spawn(query(Outlet { pieces: sender, used: AtomicBool::new(false) }));
+        let query = tokio::spawn(query(Outlet::new(sender, fields.len(), account)));
         Ok(Self::new(
             fields,
             RowsState::Running { pieces, query: AbortOnDropHandle::new(query), _memory },

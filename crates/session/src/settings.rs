@@ -115,6 +115,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_replanning", "off", Kind::Bool),
+    setting("ledgerline.force_resumption", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
@@ -122,6 +123,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.motion_buffer_bytes", "2097152", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
+    setting("ledgerline.resume_results", "on", Kind::Bool),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.sized_frames", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
@@ -322,6 +324,16 @@ impl Settings {
 
     pub(crate) fn forces_mirrors(&self) -> bool {
         self.is_on("ledgerline.force_mirrors")
+    }
+
+    pub(crate) fn resumption(&self) -> dispatch::Resumption {
+        if !self.is_on("ledgerline.resume_results") {
+            dispatch::Resumption::Off
+        } else if self.is_on("ledgerline.force_resumption") {
+            dispatch::Resumption::Forced
+        } else {
+            dispatch::Resumption::On
+        }
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {

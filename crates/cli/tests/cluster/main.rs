@@ -17,6 +17,7 @@ mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod resumption;
 mod upgrade;
 mod workload;
 

@@ -25,6 +25,8 @@ const STATEMENTS_PER_PROBING: usize = 100;
 const STATEMENTS_PER_REPLANNING: usize = 70;
 /// Likewise for reading the mirrors, which an even cluster does not do.
 const STATEMENTS_PER_MIRRORING: usize = 30;
+/// Likewise for interrupting each result and resuming it.
+const STATEMENTS_PER_RESUMING: usize = 40;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -131,6 +133,7 @@ impl Round {
                 switches += &format!("; SET ledgerline.force_probes = {}", number % STATEMENTS_PER_PROBING == 0);
                 switches += &format!("; SET ledgerline.force_replanning = {}", number % STATEMENTS_PER_REPLANNING == 0);
                 switches += &format!("; SET ledgerline.force_mirrors = {}", number % STATEMENTS_PER_MIRRORING == 0);
+                switches += &format!("; SET ledgerline.force_resumption = {}", number % STATEMENTS_PER_RESUMING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }

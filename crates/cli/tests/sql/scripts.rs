@@ -58,6 +58,11 @@ async fn so_it_does_with_every_query_planned_again_from_its_true_sizes() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_result_interrupted_and_resumed() {
+    run_scripts(3, 1, "-c ledgerline.force_resumption=on").await;
+}
+
+#[tokio::test]
 async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
     run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
 }

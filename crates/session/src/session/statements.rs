@@ -84,6 +84,7 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            resumption: self.settings.resumption(),
             force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
             record,

@@ -1,0 +1,172 @@
+//! Carries a result to a client that reads it while the query runs.
+//!
+//! A query normally waits for its client, and runs ahead into the spool only when waiting would hold up other people.
+//!
+//! Invariant: once the client may have seen a row, the spool outlives the attempt that filled it, and later attempts add
+//! only the rows that [`SentRows`] lets through. Before that, each attempt starts with an empty spool.
+
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use memory::Account;
+use model::batch::BATCH_BYTES;
+use model::{Batch, Result, Retry, SqlError};
+use tokio::sync::{Mutex, mpsc};
+
+use crate::resume::{self, SentRows};
+use crate::rows::{Piece, Spool};
+
+/// How long a query waits for its client, in all, before it asks whether anyone is waiting for it.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// The batches that are on their way out of the executor while a query waits for its client.
+const STALLED_BYTES: usize = 3 * BATCH_BYTES;
+/// Two, so that a result that has been resumed is resumed again.
+const FORCED_INTERRUPTIONS: u8 = 2;
+
+/// Whether a result goes on after a failure, once its client has seen some of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Resumption {
+    Off,
+    On,
+    /// For tests: every result is interrupted in the middle of a batch, and resumed.
+    Forced,
+}
+
+pub struct Outlet {
+    pieces: mpsc::Sender<Piece>,
+    /// How many columns the client gets. Any others are sort keys.
+    width: usize,
+    memory: Account,
+    backlog: Mutex<Backlog>,
+    is_used: AtomicBool,
+    can_resume: AtomicBool,
+    rows_accepted: AtomicU64,
+    interruptions_left: AtomicU8,
+}
+
+struct Backlog {
+    spool: Spool,
+    /// Covers all the rows that have entered the spool. It is `None` if the result cannot be resumed.
+    sent: Option<SentRows>,
+    /// Whether a forced interruption has made the next attempt resume, although the client may have seen nothing.
+    is_rehearsing: bool,
+}
+
+impl Outlet {
+    pub(crate) fn new(pieces: mpsc::Sender<Piece>, width: usize, memory: &Account) -> Self {
+        Self {
+            pieces,
+            width,
+            memory: memory.clone(),
+            backlog: Mutex::new(Backlog { spool: Spool::new(memory.clone()), sent: None, is_rehearsing: false }),
+            is_used: false.into(),
+            can_resume: false.into(),
+            rows_accepted: 0.into(),
+            interruptions_left: 0.into(),
+        }
+    }
+
+    /// Whether the client may have seen a row.
+    pub(crate) fn is_used(&self) -> bool {
+        self.is_used.load(Relaxed)
+    }
+
+    pub(crate) fn can_resume(&self) -> bool {
+        self.can_resume.load(Relaxed)
+    }
+
+    /// It is zero until the spool outlives its attempt.
+    pub(crate) fn rows_accepted(&self) -> u64 {
+        self.rows_accepted.load(Relaxed)
+    }
+
+    pub(crate) fn force_interruptions(&self) {
+        self.interruptions_left.store(FORCED_INTERRUPTIONS, Relaxed);
+    }
+
+    /// Gets ready for a new plan, given the positions of its sort keys, or `None` if its result is not to be resumed.
+    pub(crate) async fn prepare(&self, sort_keys: Option<Vec<usize>>, force_spill: bool) {
+        assert!(!self.is_used(), "a query keeps its plan once its client has seen a row");
+        let backlog = &mut *self.backlog.lock().await;
+        let has_same_keys =
+            backlog.sent.as_ref().is_some_and(|sent| Some(sent.key_positions()) == sort_keys.as_deref());
+        if !(std::mem::take(&mut backlog.is_rehearsing) && has_same_keys) {
+            backlog.spool = Spool::new(self.memory.clone());
+            backlog.sent = sort_keys.map(|positions| SentRows::new(positions, &self.memory, force_spill));
+            self.can_resume.store(backlog.sent.is_some(), Relaxed);
+        }
+    }
+
+    /// Moves an attempt's `batches` through the spool to the client until they end. The last ones stay in the spool.
+    pub(crate) async fn deliver(
+        &self,
+        mut batches: mpsc::Receiver<Batch>,
+        holds_others_up: impl Fn() -> bool,
+    ) -> Result<()> {
+        let backlog = &mut *self.backlog.lock().await;
+        let mut batches = futures::stream::poll_fn(|context| batches.poll_recv(context)).map(Ok).boxed();
+        if let Some(sent) = &mut backlog.sent {
+            batches = sent.rest_of(batches).map_err(|error| error.retry(Retry::Never))?;
+        }
+        let mut waited = Duration::ZERO;
+        let mut runs_ahead = false;
+        let mut stalled = self.memory.reservation();
+        loop {
+            let may_send = !backlog.spool.is_empty() && (self.is_used() || backlog.spool.is_full());
+            let is_stalled = backlog.spool.is_full() && !runs_ahead;
+            let since = tokio::time::Instant::now();
+            tokio::select! {
+                biased;
+                Ok(slot) = self.pieces.reserve(), if may_send => {
+                    self.is_used.store(true, Relaxed);
+                    slot.send(backlog.spool.pop().expect("the spool is not empty"));
+                }
+                batch = batches.try_next(), if !is_stalled => match batch {
+                    Ok(Some(batch)) => self.accept_or_interrupt(backlog, batch)?,
+                    Ok(None) => return Ok(()),
+                    Err(error) if resume::is_divergence(&error) && !self.is_used() => {
+                        return Err(error.retry(Retry::AfterInterruption));
+                    }
+                    Err(error) => return Err(error),
+                },
+                () = tokio::time::sleep(PATIENCE), if is_stalled => {}
+            }
+            if is_stalled {
+                waited += since.elapsed();
+                runs_ahead = waited >= PATIENCE && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
+            }
+        }
+    }
+
+    fn accept_or_interrupt(&self, backlog: &mut Backlog, batch: Batch) -> Result<()> {
+        // Once the client has seen a row, a query whose runs differ would fail.
+        if self.interruptions_left.load(Relaxed) == 0 || batch.rows() == 0 || !self.can_resume() || self.is_used() {
+            return self.accept(backlog, batch);
+        }
+        self.interruptions_left.fetch_sub(1, Relaxed);
+        backlog.is_rehearsing = true;
+        self.accept(backlog, batch.slice(0, batch.rows().div_ceil(2)))?;
+        Err(SqlError::interrupted("the result was interrupted for a test"))
+    }
+
+    fn accept(&self, backlog: &mut Backlog, batch: Batch) -> Result<()> {
+        if let Some(Err(error)) = backlog.sent.as_mut().map(|sent| sent.add(&batch)) {
+            tracing::warn!(%error, "a result goes on, but cannot be resumed after a failure");
+            backlog.sent = None;
+            self.can_resume.store(false, Relaxed);
+        }
+        if self.is_used() || backlog.is_rehearsing {
+            self.rows_accepted.fetch_add(batch.rows() as u64, Relaxed);
+        }
+        backlog.spool.push(Batch::new(batch.columns()[..self.width].to_vec(), batch.rows()))
+    }
+
+    pub(crate) async fn drain(&self) {
+        let backlog = &mut *self.backlog.lock().await;
+        backlog.sent = None;
+        while let Some(piece) = backlog.spool.pop() {
+            let _ = self.pieces.send(piece).await;
+        }
+    }
+}
