@@ -224,8 +224,7 @@ def check_errors(record, faults, verdict):
         return fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
 
     def explains(fault, line):
-        was_cut_short = line.get("received") and code_of(line) == "40001"
-        return overlaps(fault, line) and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []) or was_cut_short)
+        return overlaps(fault, line) and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []))
 
     for line in record:
         if "error" not in line:
