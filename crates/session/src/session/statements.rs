@@ -89,6 +89,8 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            resumption: self.settings.resumption(),
+            force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
             record,
             _query_memory: self.bound_memory.take(),
