@@ -85,4 +85,9 @@ Sending raw lines to their own segments, and parsing them there, would make a me
 
 `bench/benchmarks/writes.py`, on one VM of 8 cores with its data in memory, so without a disk's waits. The 192 segments are 384 processes on those cores.
 
-@COPY@
+| Processor ns a byte (MB/s) | Before | After |
+| --- | --- | --- |
+| Wide, 8 segments | 26.8 (232) | 16.3 (378) |
+| Narrow, 8 segments | 15.6 (323) | 16.2 (362) |
+| Wide, 192 segments | 104 (71) | 53 (132) |
+| Narrow, 192 segments | 63 (106) | 34 (190) |

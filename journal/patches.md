@@ -29,7 +29,11 @@ Processor seconds of the whole cluster, on one VM of 8 cores with 8 segments, fo
     bench/benchmarks/writes.py "UPDATE parcel_event SET freight_charge = freight_charge + 1 WHERE event_id % 100 = 7" \
         "UPDATE parcel_event SET freight_charge = freight_charge + 1 WHERE event_id % 3 = 1" "VACUUM parcel_event"
 
-@UPDATE@
+| | Before | After |
+| --- | --- | --- |
+| 1% of the rows | 1.15 | 0.16 |
+| A third | 8.56 | 0.14 |
+| VACUUM afterwards | 15.6 | 0.01 |
 
 ## What it costs
 
