@@ -1,7 +1,7 @@
 # Writes that survive a fault
 
 A transaction's statements lived in one primary's memory until COMMIT. Losing that primary cost the whole transaction, and a COPY from a client could never be run again.
-For a six-hour load that is the night's work. [protocol.md](../docs/protocol.md) has the argument for what replaced this, under 6 and 12.
+For a six-hour load that is the night's work. [protocol.md](../docs/protocol.md) has the argument for what replaced this, under 6 and 13.
 
 ## Two ways
 

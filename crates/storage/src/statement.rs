@@ -5,20 +5,20 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, VisibleFile};
-use model::{ColumnNumber, OwnWrites, Result, SegmentStamp, SqlError, StorageId};
+use model::{OwnWrites, Result, SegmentStamp, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use crate::compaction::{self, Weight};
+use crate::compaction::Goal;
 use crate::conflicts::{self, Move};
 use crate::manifest::{Listing, Manifest};
+use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
-use crate::write_set::TableWrites;
+use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
 
 /// The largest file that may be kept in the log.
@@ -29,8 +29,8 @@ const INLINE_BYTES: usize = 64 << 10;
 enum Purpose {
     #[default]
     NewRows,
-    /// The live rows of these positions in a table's listing.
-    Compaction(StorageId, Range<usize>),
+    /// The live rows of some of a table's files.
+    Compaction { storage: StorageId, inputs: Vec<(FileId, VisibleFile)>, permutation: Option<PermutationBuilder> },
     /// The rows of some of the transaction's own earlier statements.
     Bundling(Crowd),
 }
@@ -67,34 +67,39 @@ impl Statement {
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
         let mut writes = self.writes.lock();
-        for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
+        for (position, rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));
             let file = file.ok_or_else(|| SqlError::internal("a deleted row is not in the table"))?;
             if file.deleted.load()?.is_some_and(|deleted| !deleted.is_disjoint(&rows)) {
                 return Err(SqlError::internal("a row was deleted twice"));
             }
-            rows.optimize();
             let table = writes.entry(storage).or_default();
             table.read_at = Some(self.stamp.snapshot);
-            *table.deleted.entry(ids[position as usize]).or_default() |= rows;
+            let deleted = table.deleted.entry(ids[position as usize]).or_default();
+            *deleted |= rows;
+            deleted.optimize();
         }
         Ok(())
     }
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
-    /// returned, in order, as the statement's only writes.
-    pub fn begin_compaction(
-        &self,
-        storage: StorageId,
-        columns: &[ColumnNumber],
-        indexed: &[ColumnNumber],
-        thorough: bool,
-    ) -> Result<Option<Arc<[VisibleFile]>>> {
-        let files = self.files(storage)?;
-        let weights = files.iter().map(|file| Weight::of(file, columns, indexed)).collect::<Result<Vec<_>>>()?;
-        let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
-        *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
-        Ok(Some(files[range].into()))
+    /// returned as the statement's only writes: in the order of the goal's key if there is one, and otherwise as they are.
+    pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<Arc<[VisibleFile]>>> {
+        let listing = self.listing(storage)?;
+        let Some(chosen) = goal.choose(&listing)? else { return Ok(None) };
+        let inputs: Vec<_> = chosen.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
+        let files = inputs.iter().map(|(_, file)| file.clone()).collect();
+        let permutation = (!goal.key.is_empty()).then(PermutationBuilder::default);
+        *self.purpose.lock() = Purpose::Compaction { storage, inputs, permutation };
+        Ok(Some(files))
+    }
+
+    /// Tells a compaction that sorts which rows it writes next, by their ranks among all that it read. It uses the disk.
+    pub fn note_ranks(&self, ranks: impl IntoIterator<Item = u32>) -> Result<()> {
+        let Purpose::Compaction { permutation: Some(permutation), .. } = &mut *self.purpose.lock() else {
+            return Err(SqlError::internal("only a compaction with a key may reorder rows"));
+        };
+        ranks.into_iter().try_for_each(|rank| permutation.push(rank, self.store.permutations()))
     }
 
     /// Has this statement bundle the tiny files of earlier ones, if they have piled up. The caller must then write the
@@ -112,11 +117,12 @@ impl Statement {
         match std::mem::take(&mut *self.purpose.lock()) {
             Purpose::NewRows if tables.is_empty() => return Ok(false),
             Purpose::NewRows => {}
-            Purpose::Compaction(storage, range) => {
-                let Listing { ids, files } = self.listing(storage)?;
+            Purpose::Compaction { storage, inputs, permutation } => {
+                let rows = inputs.iter().map(|(_, file)| file.live_rows()).sum();
+                let permutation = permutation.map(|ranks| ranks.finish(rows, self.store.permutations())).transpose()?;
                 let writes = tables.entry(storage).or_default();
                 writes.read_at = Some(self.stamp.snapshot);
-                writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
+                writes.replaced = Move::plan(&inputs, &writes.added, permutation.as_ref())?;
             }
             Purpose::Bundling(crowd) => {
                 let me = self.own()?.current;
@@ -128,7 +134,9 @@ impl Statement {
         self.with_transaction(|transaction, manifest| {
             // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
             // statement instead of the commit, as they do in PostgreSQL.
-            tables.iter().try_for_each(|(storage, writes)| conflicts::check(manifest, *storage, writes))?;
+            for (storage, writes) in &tables {
+                conflicts::check(&|file| manifest.entry(*storage, file).cloned(), writes)?;
+            }
             transaction.add(current, tables)?;
             Ok(true)
         })
@@ -140,6 +148,15 @@ impl Statement {
 
     fn with_transaction<T>(&self, action: impl FnOnce(&mut Transaction, &Manifest) -> Result<T>) -> Result<T> {
         self.store.with_transaction(self.stamp.epoch, self.own()?, action)
+    }
+
+    /// Finds a file of the statement's listing.
+    fn record(&self, storage: StorageId, id: FileId) -> Result<Arc<FileRecord>> {
+        self.with_transaction(|transaction, manifest| {
+            let committed = manifest.entry(storage, id).map(|entry| &entry.file);
+            let record = committed.or_else(|| transaction.files().find(|file| file.id == id));
+            record.cloned().ok_or_else(conflicts::concurrent_update)
+        })
     }
 
     fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
@@ -195,25 +212,50 @@ pub struct FileBuilder {
 
 impl FileBuilder {
     /// Adds the file to the statement's writes, unless it has no rows.
-    pub fn finish(mut self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
-        if summary.rows == 0 {
-            return Ok(None);
+    pub fn finish(self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
+        (summary.rows > 0).then(|| self.publish(summary, None)).transpose()
+    }
+
+    /// Adds a [patch](columnar::Patcher) of the file at a position in [`Statement::files`], and deletes that file's rows.
+    /// The statement must hold the table's lock and have the latest snapshot, or any change to the file would conflict.
+    pub fn finish_patch(self, summary: FileSummary, position: u32, changed: RoaringBitmap) -> Result<Arc<FileRecord>> {
+        let statement = self.statement.clone();
+        let storage = self.storage;
+        let Listing { ids, files } = statement.listing(storage)?;
+        let old = statement.record(storage, ids[position as usize])?;
+        let base = old.base.clone().unwrap_or_else(|| old.clone());
+        if summary.base_bytes != base.length || summary.rows != old.summary.rows {
+            return Err(SqlError::internal("a patch does not fit its file"));
         }
+        let deleted = files[position as usize].deleted.load()?.map(Arc::unwrap_or_clone).unwrap_or_default();
+        let mut live = RoaringBitmap::new();
+        live.insert_range(0..summary.rows);
+        let record = self.publish(summary, Some(base))?;
+        statement.delete(storage, [(position, live - &deleted)].into())?;
+        let mut writes = statement.writes.lock();
+        let table = writes.entry(storage).or_default();
+        table.deleted.extend((!deleted.is_empty()).then_some((record.id, deleted)));
+        table.patched.insert(old.id, Successor { file: record.id, changed: Arc::new(changed) });
+        Ok(record)
+    }
+
+    fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.store.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
-            FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)) }
+            FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)), base }
         } else {
             let draft = self.drain()?;
-            let record = FileRecord { id, length: draft.length(), checksum: draft.checksum(), summary, inline: None };
+            let record =
+                FileRecord { id, length: draft.length(), checksum: draft.checksum(), summary, inline: None, base };
             draft.publish(id)?;
             record
         };
         let record = Arc::new(record);
         self.statement.writes.lock().entry(self.storage).or_default().added.push(record.clone());
-        Ok(Some(record))
+        Ok(record)
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

@@ -34,7 +34,9 @@ use crate::recovery::Found;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
-use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, quarantine};
+use crate::{
+    Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, permutation, quarantine,
+};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
@@ -46,6 +48,7 @@ pub struct Store {
     log_path: PathBuf,
     files: Arc<Files>,
     pages: Arc<PageFile>,
+    permutations: Arc<PageFile>,
     file_numbers: AtomicU32,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
@@ -119,6 +122,7 @@ impl Store {
             log_path,
             files,
             pages,
+            permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
             file_numbers: AtomicU32::new(0),
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
@@ -138,6 +142,10 @@ impl Store {
 
     pub(crate) fn pages(&self) -> &Arc<PageFile> {
         &self.pages
+    }
+
+    pub(crate) fn permutations(&self) -> &Arc<PageFile> {
+        &self.permutations
     }
 
     pub fn applied(&self) -> CommitNumber {
@@ -203,28 +211,41 @@ impl Store {
     }
 
     /// Gathers a transaction's work and queues it for the log. The caller has applied every commit that could conflict
-    /// with it, and the transaction's table locks keep others away until it ends.
+    /// with it, and the transaction's table locks keep others away until it ends. It may read the disk, if the
+    /// transaction [changes rows](Store::changes_rows).
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
         let mut state = self.state.lock();
         let tenure = state.tenure.ok_or_else(primary_changed)?;
-        let writes = match state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
-            Some(prepared) if prepared.label.is_none_or(|label| label == tenure) => return Ok(prepared.clone()),
-            // The new label lets it replace whatever another primary has left on the mirror.
-            Some(prepared) => WriteSet { label: Some(tenure), ..WriteSet::clone(prepared) },
-            None => {
-                let work = state.work.get(&txn).ok_or_else(work_lost)?;
-                let mut tables = work.writes_of(statements, |_| true)?;
-                for (storage, writes) in &mut tables {
-                    conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
-                }
-                WriteSet { txn, statements: statements.clone(), tables, label: work.is_mirrored.then_some(tenure) }
-            }
-        };
+        if let Some(prepared) = state.prepare_again(txn, statements, tenure) {
+            return Ok(prepared);
+        }
+        let work = state.work.get(&txn).ok_or_else(work_lost)?;
+        let mut tables = work.writes_of(statements, |_| true)?;
+        drop(state);
+        for (storage, writes) in &mut tables {
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes)?;
+        }
+        let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
         writes.check_size()?;
+        let mut state = self.state.lock();
+        if state.tenure != Some(tenure) {
+            return Err(primary_changed());
+        }
+        if let Some(prepared) = state.prepare_again(txn, statements, tenure) {
+            return Ok(prepared);
+        }
+        let work = state.work.get(&txn).ok_or_else(work_lost)?;
+        work.require(statements)?;
+        writes.label = work.is_mirrored.then_some(tenure);
         let writes = Arc::new(writes);
         state.record_prepared(writes.clone());
         Ok(writes)
+    }
+
+    /// Whether a transaction's unprepared work deletes or moves any row.
+    pub fn changes_rows(&self, txn: TxnId) -> bool {
+        self.state.lock().work.get(&txn).is_some_and(Transaction::changes_rows)
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -407,7 +428,8 @@ impl Store {
     fn remove_garbage(&self) {
         let present = self.files.present();
         let state = self.state.lock();
-        let mut named: Vec<_> = state.logged.manifest.files().map(|file| file.id).collect();
+        let prepared = state.logged.prepared.values().flat_map(|writes| writes.files());
+        let mut named: Vec<_> = state.logged.manifest.files().chain(prepared).map(|file| file.id).collect();
         let open = state.open.clone();
         drop(state);
         named.sort_unstable();
@@ -549,6 +571,18 @@ fn primary_changed() -> SqlError {
 }
 
 impl State {
+    /// The write set that is here already, if there is one. An earlier primary's is labelled and logged anew, so that
+    /// it replaces whatever another primary has left on the mirror.
+    fn prepare_again(&mut self, txn: TxnId, statements: &RoaringBitmap, tenure: Epoch) -> Option<Arc<WriteSet>> {
+        let prepared = self.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements)?;
+        if prepared.label.is_none_or(|label| label == tenure) {
+            return Some(prepared.clone());
+        }
+        let writes = Arc::new(WriteSet { label: Some(tenure), ..WriteSet::clone(prepared) });
+        self.record_prepared(writes.clone());
+        Some(writes)
+    }
+
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
         self.logged.prepared.insert(writes.txn, writes.clone());
         #[cfg(feature = "next-format")]

@@ -85,6 +85,7 @@ impl Change {
 }
 
 impl WorkUpdate {
+    /// Its new files. The base of a patch is either an earlier one of those, or a committed file that any primary has.
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         self.changes.iter().flat_map(|(_, change)| change.files())
     }
@@ -170,6 +171,10 @@ impl Transaction {
         self.changes
             .values()
             .filter_map(|change| if let Change::Bundle(bundle) = &**change { Some(bundle) } else { None })
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        self.unbundled().flat_map(|(_, tables)| tables).any(|(_, writes)| writes.changes_rows())
     }
 
     pub fn require(&self, statements: &RoaringBitmap) -> Result<()> {

@@ -78,6 +78,7 @@ async fn begin_work(session: &Session, table: &str) {
         .await;
     session.run(&(1..=300).map(|v| format!("INSERT INTO {table} VALUES ({key}, {v});")).collect::<String>()).await;
     session.run(&format!("UPDATE {table} SET v = v + 1 WHERE v % 3 = 0")).await;
+    session.run(&format!("UPDATE {table} SET v = v + 2")).await;
     session.run(&format!("SAVEPOINT undone; DELETE FROM {table} WHERE n % 2 = 0; ROLLBACK TO undone")).await;
     session.run(&format!("SAVEPOINT last; DELETE FROM {table} WHERE v % 5 = 0")).await;
 }

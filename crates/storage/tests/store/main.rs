@@ -4,5 +4,6 @@ mod damage;
 mod folder;
 mod measurements;
 mod recovery;
+mod rewrites;
 mod snapshots;
 mod takeover;
