@@ -13,6 +13,7 @@ use crate::system_views::pg_settings::Assignments;
 impl Session {
     /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
     pub async fn sync(&mut self) -> Result<()> {
+        self.script_has_several = false;
         self.adopt_assignments().await?;
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
             self.commit().await
@@ -23,6 +24,7 @@ impl Session {
 
     /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
     pub fn fail(&mut self) {
+        self.script_has_several = false;
         self.assignments = Assignments::default();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => transaction.fail(),

@@ -41,7 +41,7 @@ pub struct Session {
     memory: Account,
     /// Accounts for the syntax trees that are being run. A PREPARE among them keeps them.
     script_memory: Weak<Reservation>,
-    /// Whether the last query string had several statements.
+    /// Whether the query string that is running has several statements.
     script_has_several: bool,
     /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
     bound_memory: Option<Arc<Reservation>>,
