@@ -73,6 +73,8 @@ class Size:
         self.hosts = int(hosts)
         rows = str(self.hosts * args.rows_per_host)
         self.closebench = [sys.executable, servers.CLOSEBENCH, "--workload", args.workload, "--rows", rows, *rest]
+        # Every size's run lasts about as long, so that the few long queries at its end weigh the same.
+        self.decks = args.decks * max(map(int, args.hosts.split(","))) // self.hosts
         self.rates = []
         self.answers = []
         self.caps_held = True
@@ -95,7 +97,7 @@ class Size:
             idle = spent_since(before, cluster)
             self.leader_idling = idle["leader"] / idle["seconds"]
             print_row("a host's idle second", idle, idle["seconds"] * self.hosts)
-            spent, queries = self.close(cluster, record, "--decks", self.args.decks)
+            spent, queries = self.close(cluster, record, "--decks", str(self.decks))
             print_row("a query of the close", spent, queries)
             self.rates.append(queries * 3600 / spent["seconds"])
             self.answers.append(record.read_text())
@@ -146,7 +148,7 @@ def main():
     parser.set_defaults(hosts="6,48", segments_per_host="4")
     parser.add_argument("--workload", type=Path, default=servers.CLOSEBENCH.parent / "kestrel")
     parser.add_argument("--rows-per-host", type=int, default=10_000_000)
-    parser.add_argument("--decks", default="3")
+    parser.add_argument("--decks", type=int, default=3, help="for the largest cluster; smaller ones get more")
     parser.add_argument("--repeats", type=int, default=3, help="the sizes take turns")
     parser.add_argument("--each", type=int, metavar="DECKS", help="also run each query by itself, as often as so many decks hold it")
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
