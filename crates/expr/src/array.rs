@@ -10,6 +10,7 @@ use std::borrow::Cow;
 
 use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
+use crate::byte_search::find_byte;
 use crate::padding::{missing_blanks, without_padding};
 use crate::vector::cell::{Cell, MAX_BATCH_BYTES, check_size};
 
@@ -56,8 +57,22 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
     } else {
         cell
     };
-    push_value(&cell.into_value(element)?, element.layout(), array);
+    match cell {
+        Cell::Text(text) => return push_text(&text, array),
+        cell => push_value(&cell.into_value(element)?, element.layout(), array),
+    }
     check_size(array.len())
+}
+
+/// Adds an element to an array of text. No text has a zero to escape.
+#[inline]
+pub(crate) fn push_text(text: &str, array: &mut Vec<u8>) -> Result<()> {
+    check_size(array.len() + text.len() + 2)?;
+    array.push(PRESENT);
+    debug_assert!(!text.contains('\0'), "text has a NUL");
+    array.extend_from_slice(text.as_bytes());
+    array.push(0);
+    Ok(())
 }
 
 pub(crate) fn collect<'a>(cells: impl IntoIterator<Item = Result<Cell<'a>>>, element: Type) -> Result<Cell<'static>> {
@@ -101,7 +116,9 @@ fn integer_width(layout: Layout) -> usize {
 
 /// Big-endian, with the sign turned over.
 fn push_integer(value: i128, width: usize, out: &mut Vec<u8>) {
-    out.extend_from_slice(&(value ^ 1 << (8 * width - 1)).to_be_bytes()[16 - width..]);
+    // Writing all 16 bytes and dropping some is quicker than a copy of varying length.
+    out.extend_from_slice(&(value << (128 - 8 * width) ^ i128::MIN).to_be_bytes());
+    out.truncate(out.len() - (16 - width));
 }
 
 /// Turns a float's bits into an integer of the same order, and back.
@@ -142,6 +159,12 @@ impl<'a> Elements<'a> {
         Self { rest: array, ty, width }
     }
 
+    /// The elements of another array of the same type.
+    #[inline]
+    pub fn with_bytes<'b>(&self, array: &'b [u8]) -> Elements<'b> {
+        Elements { rest: array, ty: self.ty, width: self.width }
+    }
+
     /// Those that are left.
     pub fn bytes(&self) -> &'a [u8] {
         self.rest
@@ -166,16 +189,35 @@ impl<'a> Elements<'a> {
 impl<'a> Iterator for Elements<'a> {
     type Item = &'a [u8];
 
+    #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
         let length = match (*self.rest.first()?, self.width) {
             (ABSENT, _) => 1,
             (_, Some(width)) => 1 + width,
-            (_, None) => 1 + memchr::memchr_iter(0, self.rest).find(|&at| self.rest.get(at + 1) != Some(&ESCAPE))?,
+            (_, None) => {
+                let mut length = 1 + find_byte(0, self.rest)?;
+                while self.rest.get(length) == Some(&ESCAPE) {
+                    length += 1 + find_byte(0, &self.rest[length..])?;
+                }
+                length
+            }
         };
         self.rest.split_off(..length)
     }
+
+    /// Without NULLs and escapes there is a zero for each string, and those can be counted many at a time.
+    fn count(self) -> usize {
+        let is_plain = self.width.is_none() && memchr::memchr2(ABSENT, ESCAPE, self.rest).is_none();
+        if is_plain { memchr::memchr_iter(0, self.rest).count() } else { self.fold(0, |count, _| count + 1) }
+    }
 }
 
+/// The UTF-8 of an element of text that is not NULL.
+pub(crate) fn text_bytes(element: &[u8]) -> &[u8] {
+    &element[1..element.len() - 1]
+}
+
+#[inline]
 pub(crate) fn is_null(element: &[u8]) -> bool {
     element == [ABSENT]
 }
@@ -196,7 +238,10 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
             Interval { months, days, micros: integer(&bytes[8..]) as i64 }.into()
         }
         _ if let Type::Char(Some(_)) = ty => without_padding(String::from_utf8_lossy(&bytes[..bytes.len() - 1])).into(),
-        Layout::Text => String::from_utf8_lossy(&bytes[..bytes.len() - 1]).into(),
+        Layout::Text => match str::from_utf8(text_bytes(element)) {
+            Ok(text) => text.into(),
+            Err(_) => String::from_utf8_lossy(text_bytes(element)).into(),
+        },
         Layout::Bytes => {
             let is_escape = |at: usize| at > 0 && bytes[at - 1] == 0;
             (0..bytes.len() - 1).filter(|&at| !is_escape(at)).map(|at| bytes[at]).collect::<Vec<u8>>().into()

@@ -530,6 +530,10 @@ SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS s
 SELECT id + low FROM dim;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
+-- fires: common_subexpressions
+SELECT CASE WHEN b > 0 THEN a / b END, CASE WHEN b > 1 THEN a / b + 1 END, a * 3, CASE WHEN a > 3 THEN md5((a * 3)::text) END FROM tiny;
+-- does not fire: common_subexpressions
+SELECT count(*) > 0 FROM fact WHERE random() + id <> random() + id;
 -- fires: speculative_evaluation
 SELECT sum(CASE WHEN d <> 0 THEN k / d END) FROM fact;
 -- does not fire: speculative_evaluation
@@ -540,12 +544,20 @@ SELECT max(md5(tag)) FROM fact;
 SELECT max(length(tag || (random() * 0)::int)) FROM fact;
 -- fires: date_lookup_table
 SELECT max(to_char(day, 'Day')), sum(extract(week FROM at)) FROM fact;
+-- fires: date_lookup_table
+SELECT to_char(at, 'YYYY-MM "HH" Dy'), count(*) FROM fact GROUP BY 1;
+-- does not fire: date_lookup_table
+SELECT to_char(at, 'YYYY-MM AM'), count(*) FROM fact GROUP BY 1;
 -- does not fire: date_lookup_table
 SELECT max(day + 1), sum(extract(hour FROM at)) FROM fact;
 -- fires: case_to_dictionary
 SELECT CASE WHEN a > 2 THEN 'high' WHEN a > 0 THEN 'low' END FROM tiny;
 -- does not fire: case_to_dictionary
 SELECT CASE WHEN id > 2 THEN 'high' ELSE name END FROM dim;
+-- fires: regex_shortcuts
+SELECT regexp_replace(name || 'é', '[^a-m]+', '-', 'g'), regexp_count(name || 'éé', '\D', 2), substring(name FROM '(.*)\d') FROM dim;
+-- does not fire: regex_shortcuts
+SELECT substring(name FROM 'n?(?:na)?'), substring(name FROM '\w+?') FROM dim;
 -- fires: hashed_in_list
 SELECT name IN ('name 1', 'name 2', NULL) FROM dim;
 -- does not fire: hashed_in_list
