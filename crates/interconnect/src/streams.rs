@@ -136,6 +136,20 @@ impl MotionSender {
         self.finish_with(|rows| Notice::End { rows }).await
     }
 
+    /// Ends the stream to one receiver that will get no rows, before the others are finished.
+    pub async fn skip(&self, to: usize) -> Result<()> {
+        let to = self.receivers[to];
+        let is_untold = |outflow: &mut Outflow| {
+            assert_eq!(outflow.rows, 0, "a receiver that is skipped has had no rows");
+            outflow.has_begun = true;
+            !std::mem::replace(&mut outflow.has_ended, true) && !outflow.hung_up
+        };
+        if !self.with_outflow(to, is_untold)? {
+            return Ok(());
+        }
+        self.post(to, &self.path(to).await?, Notice::End { rows: 0 }, Bytes::new().into()).await
+    }
+
     /// Finishes, and has this site listed in [`MotionReceiver::bypassed_by`]. No send may have been the last.
     pub async fn finish_as_bypassed(&self) -> Result<()> {
         for &to in &self.receivers {

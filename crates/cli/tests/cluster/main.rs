@@ -11,11 +11,14 @@ mod loading;
 mod logins;
 mod many_segments;
 mod members;
+mod mirror_reads;
 mod operating;
 mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod resumption;
+mod rewrites;
 mod upgrade;
 mod workload;
 

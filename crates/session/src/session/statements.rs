@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
-use model::catalog::CatalogChange;
-use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use model::catalog::{CatalogChange, Table};
+use model::{QueryId, Result, Rule, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
@@ -75,7 +75,12 @@ impl Session {
     }
 
     fn dispatch(&mut self, query: Query, view: ReadView) -> Dispatch {
-        let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
+        let mut disabled = self.settings.disabled_rules();
+        if self.transaction.as_ref().is_some_and(|transaction| transaction.isolation == Isolation::RepeatableRead) {
+            // A patch from an old snapshot would conflict with a change to any row of its file.
+            disabled.insert(Rule::ColumnPatches);
+        }
+        let context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
         let record = self.record_query(view.leader.next_query_id());
         Dispatch {
             dispatcher: self.warehouse.dispatcher.clone(),
@@ -84,6 +89,8 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            resumption: self.settings.resumption(),
+            force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
             record,
             _query_memory: self.bound_memory.take(),
@@ -138,10 +145,30 @@ impl Session {
                 }
                 done("VACUUM")
             }
+            Statement::Cluster { tables, changes } => self.cluster(&tables, changes, view).await,
             Statement::Lock => self.require_block("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
             other => self.run_on_session(other).await,
         }
+    }
+
+    /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
+    /// it comes after this one's commit, and in a transaction that does more it is left to the background.
+    async fn cluster(&mut self, tables: &[Arc<Table>], changes: Vec<CatalogChange>, view: ReadView) -> Result<Outcome> {
+        let is_alone = self.status() == Status::Idle && !self.open_transaction().has_written();
+        if !changes.is_empty() {
+            self.change_catalog(&view, changes)?;
+        }
+        if is_alone {
+            let leader = view.leader.clone();
+            // Its snapshot would keep every replaced file on the disk.
+            drop(view);
+            self.commit().await?;
+            for table in tables {
+                leader.cluster(table).await?;
+            }
+        }
+        done("CLUSTER")
     }
 
     fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
