@@ -94,7 +94,7 @@ statistics keep no key with less than 0.1% of the rows, which is 0.4 of a segmen
 ## Not done
 
 - **A redistribution to some of the segments.** The hubs' partial aggregate serves the common case, of few groups, for no extra
-  message. Any other motion costs each segment 2√N messages even for ten rows.
+  message. Any other motion cost each segment 2√N messages even for ten rows, until [collectors](small-motions.md).
 - **A broadcast reaches each segment, not each host**, so a host of four receives it four times.
 - **Heartbeats, prepares and news of commits** still go from the leader to each copy. They grow only in line with the cluster: an idle
   leader used 5% of a core at 192 segments, and 8% at 400.
