@@ -55,3 +55,14 @@ These were only reasoned about:
 
 I tuned on a quarter of the intended rows, because that fitted the VM, and took messages for most of the gap. They were, there. With 480 million events
 on 32 cores, `kestrel` sent a third fewer messages than before and was only 7 to 22% faster. [docs/scale.md](../docs/scale.md) has those runs.
+
+At that size no one cost stands out. In the medium queries the sockets' threads take 22%, and no function more than 3%. The gap is in the queries that join a dimension which
+grows with the cluster: `history_by_industry` builds a table of 480,000 shippers on each segment, to probe it with 2.3 million rows, and `dozen_joins` and `contract_accrual` move their facts
+twice. The planner chooses rightly between those: four such queries took 10 to 11.5 processor seconds each on the VM, and 20 with broadcasts switched off. Doubling the buffers made no difference there either.
+
+## Not done
+
+- **Sharing a broadcast's hash table between a host's segments**, or keeping it between queries. Only that would take away the largest cost that grows with the cluster.
+- **Credit still costs messages** in a large motion: a refill for each, or a request and a grant. Both could ride on the rows that go the other way.
+- **A short query costs each segment 1.4 ms** on that VM at 192 segments, of which decoding and forwarding the plan is about a twentieth. The rest is spread over cold code.
+- **Heartbeats and prepares** still go from the leader to each copy.

@@ -28,6 +28,8 @@ import servers
 from workloads.closebench import Query
 
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
+# After a run, processes give their memory back within this time.
+SETTLING_SECONDS = 6
 IDLE_SECONDS = 4
 COMMITS = 30
 HEADING = f"{'an hour':>9}{'user ms':>9}{'kernel':>8}{'leader':>8}{'MB':>8}{'messages':>10}{'switches':>10}{'busy':>6}"
@@ -92,6 +94,7 @@ class Size:
             # Segments connect to each other, and read their files' footers, when they first need to.
             self.close(cluster, record, "--each-once", "--decks", "1", "--read-only")
             print(f"{f'{self.hosts} hosts':28}{HEADING}")
+            time.sleep(SETTLING_SECONDS)
             before = counters(cluster)
             time.sleep(IDLE_SECONDS)
             idle = spent_since(before, cluster)
