@@ -67,6 +67,7 @@ impl Scope<'_> {
             }
             (Text, 6 | 7) => format!("({} || {})", same(), same()),
             (Text, 8 | 9) => format!("{}({}, {})", dice.pick(&["left", "right"]), same(), small()),
+            (Text, 10) if dice.chance(50) => format!("({})::varchar(2)", same()),
             (Text, 10) => format!("upper({})", same()),
             (Text, 11) => format!("concat({}, {})", same(), self.value(Integer)),
             (Text, _) => format!("{}::text", self.value(dice.pick(&[Integer, Char, Date, Money]))),
@@ -75,6 +76,7 @@ impl Scope<'_> {
             (Timestamp, 6..9) => format!("({} + {})", self.value(dice.pick(&[Timestamp, Date])), self.value(Interval)),
             (Timestamp, _) => format!("date_trunc('{}', {})", dice.pick(&["day", "week", "month"]), same()),
             (Bool, _) => format!("({})", self.condition()),
+            (Char, 6..10) => format!("({})::char(7)", self.value(Text)),
             (Char | Interval | Uuid, _) => format!("CASE {} WHEN 1 THEN {} END", self.value(Integer), same()),
         }
     }

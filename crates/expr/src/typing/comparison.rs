@@ -103,8 +103,8 @@ pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>, rules: &Rules) 
             bare_operand(Expr::Compare(op.mirrored(), right, left), zone_offset, rules)
         }
         Expr::Compare(op, ref left, ref right) => {
-            let Expr::Cast { input, .. } = &**left else { return expr };
-            let Some((floor, is_exact)) = floor_in(input.ty(), right, zone_offset) else { return expr };
+            let Expr::Cast { input, to, .. } = &**left else { return expr };
+            let Some((floor, is_exact)) = floor_in(input.ty(), *to, right, zone_offset) else { return expr };
             let op = match op {
                 _ if is_exact => op,
                 CompareOp::Lt | CompareOp::LtEq => CompareOp::LtEq,
@@ -117,9 +117,10 @@ pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>, rules: &Rules) 
             bare_operand(Expr::Compare(op, input.clone(), Box::new(floor)), zone_offset, rules)
         }
         Expr::InList(ref sought, ref items) => {
-            let Expr::Cast { input, .. } = &**sought else { return expr };
-            let exactly =
-                |item| floor_in(input.ty(), item, zone_offset).and_then(|(floor, is_exact)| is_exact.then_some(floor));
+            let Expr::Cast { input, to, .. } = &**sought else { return expr };
+            let exactly = |item| {
+                floor_in(input.ty(), *to, item, zone_offset).and_then(|(floor, is_exact)| is_exact.then_some(floor))
+            };
             match items.iter().map(exactly).collect() {
                 Some(items) if rules.try_fire(Rule::CastUnwrapping) => {
                     bare_operand(Expr::InList(input.clone(), items), zone_offset, rules)
@@ -133,16 +134,17 @@ pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>, rules: &Rules) 
 
 /// The greatest value of the type that is not above a literal, and whether the two are equal.
 ///
-/// There is an answer only if the cast from the type to the literal's keeps all values distinct and in order.
-fn floor_in(ty: Type, literal: &Expr, zone_offset: Option<i64>) -> Option<(Expr, bool)> {
+/// There is an answer only if the cast from the type to `cast_to` keeps all values distinct and in order. That need not be
+/// the literal's type: a string of limited length is compared with text as it is.
+fn floor_in(ty: Type, cast_to: Type, literal: &Expr, zone_offset: Option<i64>) -> Option<(Expr, bool)> {
     let Expr::Literal(value, literal_type) = literal else { return None };
-    let (floor, is_exact) = match (Cell::of(value, *literal_type), ty, *literal_type) {
+    let (floor, is_exact) = match (Cell::of(value, *literal_type), ty, cast_to) {
         (Cell::Int(at), Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz) if time::is_finite(at) => {
             let local = at + if *literal_type == Type::TimestampTz { zone_offset? } else { 0 };
             let unit = if ty == Type::Date { DAY } else { 1 };
             (Value::Int(local.div_euclid(unit).into()), local % unit == 0)
         }
-        _ if !is_lossless_cast(ty, *literal_type) => return None,
+        _ if !is_lossless_cast(ty, cast_to) => return None,
         (Cell::Text(_), ..) if !matches!(ty, Type::Char(_)) => (value.clone(), true),
         (Cell::Int(value), ..) if ty.is_integer() => (Cell::Int(value).into_value(ty).ok()?, true),
         (Cell::Numeric(value), ..) => {
