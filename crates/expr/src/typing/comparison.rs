@@ -5,7 +5,7 @@
 
 use model::{Result, Rule, Rules, Type, Value};
 
-use super::coercion::{key_of, meet};
+use super::coercion::{common_type, key_of, meet};
 use super::overload::no_such_operator;
 use super::scale::{self, covering};
 use super::{Coercion, coerce};
@@ -27,6 +27,21 @@ pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
     items.insert(0, sought);
     let mut items = alike(CompareOp::Eq, items)?;
     Ok(Expr::InList(Box::new(items.remove(0)), items))
+}
+
+/// PostgreSQL gives the constants of an IN list, if there are several, the type that they have in common with the sought
+/// value. That can round a number to a `real`, or decide whether a string's last blanks count, unlike a comparison with each.
+pub fn items_of_in(sought: Type, items: Vec<Expr>) -> Result<Vec<Expr>> {
+    let is_constant = |item: &Expr| item.columns().is_empty();
+    let constants = items.iter().filter(|item| is_constant(item)).map(Expr::ty);
+    let types: Vec<Type> = [sought].into_iter().chain(constants).collect();
+    match common_type("IN", &types).map(Type::unconstrained) {
+        Ok(ty @ (Type::Float4 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)) if types.len() > 2 => {
+            let convert = |item| if is_constant(&item) { coerce(item, ty, Coercion::Implicit) } else { Ok(item) };
+            items.into_iter().map(convert).collect()
+        }
+        _ => Ok(items),
+    }
 }
 
 pub(super) fn comparison_type(a: Type, b: Type) -> Option<Type> {

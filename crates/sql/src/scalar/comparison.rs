@@ -127,7 +127,7 @@ impl Binder<'_> {
     pub(super) fn membership(&mut self, value: &ast::Expr, items: &[ast::Expr]) -> Result<Expr> {
         if row_fields(value).is_none() {
             let value = self.scalar(value)?;
-            let items = self.scalars(items)?;
+            let items = expr::items_of_in(value.ty(), self.scalars(items)?)?;
             return self.in_list(value, items);
         }
         let value = self.row(value)?;
