@@ -65,8 +65,8 @@ pub fn keeps_bits(from: Type, to: Type) -> bool {
 pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock: &Clock) -> Result<Cell<'a>> {
     use Type::*;
     let value = match (value, from, to) {
-        (Cell::Text(text), Char(None), Text | Varchar(_)) => Cell::Text(without_padding(text)),
-        (Cell::Text(text), Char(Some(_)), Char(None) | Bytea) => {
+        (Cell::Text(text), Char(None), Text | Varchar(_) | Name) => Cell::Text(without_padding(text)),
+        (Cell::Text(text), Char(Some(_)), Char(None) | Bytea | InternalChar) => {
             Cell::Text(text::to_string(&Cell::Text(text), from, &clock.zone).into())
         }
         (value, ..) => value,

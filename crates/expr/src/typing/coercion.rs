@@ -117,6 +117,8 @@ pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
         _ if category != b_category || matches!((a, b), (Type::Reg(_), Type::Reg(_))) => None,
         // Each converts implicitly to the other, so the first stays.
         _ if category == Category::Identifier => Some(a),
+        // In PostgreSQL these convert implicitly to a name, and a name only to text.
+        _ if matches!((a, b), (Type::Char(_) | Type::Varchar(_), Type::Name)) => Some(b),
         (Some(a), Some(b)) if a.1 == b.1 && !higher.is_integer() => scale::decimal(a.0.max(b.0), a.1),
         _ => Some(higher.unconstrained()),
     }

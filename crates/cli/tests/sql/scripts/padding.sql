@@ -44,3 +44,6 @@ SELECT a.id, b.id FROM kept a JOIN codes b ON a.code = b.short;
 SELECT code::text, count(*) FROM kept GROUP BY code;
 WITH RECURSIVE r(code) AS (SELECT short FROM codes UNION SELECT short FROM codes JOIN r ON long = code) SELECT * FROM r;
 WITH RECURSIVE r(code) AS (SELECT short FROM codes UNION SELECT long FROM codes JOIN r ON long = code) SELECT * FROM r;
+
+-- A name has no padding, but a "char" takes a blank if that comes first.
+SELECT id, short::bpchar::name, coalesce(long, free::name), short IN ('a ', 'b'::name), short::"char" FROM codes;
