@@ -35,7 +35,7 @@ QUOTIENT = "not comparable: a numeric quotient or root, equal to 16 digits or 16
 FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for real)"
 WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something whose creation failed"
 TOO_SLOW = "not comparable: PostgreSQL timed out"
-TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile"
+TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile; the answer is known to be right"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
@@ -53,6 +53,8 @@ INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|
 FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
 SYSTEM_COLUMNS = "ctid|xmin|xmax|cmin|cmax|tableoid"
 NUMERIC, REAL, DOUBLE = 1700, 700, 701
+# What PostgreSQL would answer if it could compile the pattern. The first x* takes the x, and all the rest match nothing.
+ANSWERS_BEYOND_POSTGRESQL = {"select 'x' ~ repeat('x*y*z*', 1000)": [(b"t",)]}
 MOST_ROWS_CHECKED = 20_000
 MOST_ROWS_CHECKED_AFTER_VALUES = 200
 # Each is an order for the tables' rows, a direction in which to break ties, and plans to forbid.
@@ -224,7 +226,7 @@ class Pair:
             return Outcome(TOO_SLOW)
         if ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40"):
             return Outcome(BROKEN, detail)
-        if not ours.error and theirs.message.endswith("regular expression is too complex"):
+        if not ours.error and theirs.message.endswith("regular expression is too complex") and has_known_answer(sql, ours):
             return Outcome(TOO_COMPLEX, detail)
         if ours.error and ours.error == theirs.error:
             return Outcome(SAME_ERROR, detail)
@@ -332,6 +334,10 @@ class Pair:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
             yield direction
             theirs.require("ROLLBACK TO unchanged")
+
+
+def has_known_answer(sql, answer):
+    return answer.rows == ANSWERS_BEYOND_POSTGRESQL.get(sql.strip().removesuffix(";"))
 
 
 def could_be_fetched(rows, results):
