@@ -21,7 +21,7 @@ pub struct Checker {
     /// The transactions that each process has applied or discarded. What it flushes of them later is never used.
     released: BTreeSet<(SegmentId, TxnId, u64)>,
     /// The write set of each commit.
-    contents: BTreeMap<(SegmentId, TxnId), Contents>,
+    write_sets: BTreeMap<(SegmentId, TxnId), WriteSet>,
     /// What the client of each transaction of several statements asked to commit.
     confirmed: BTreeMap<TxnId, Statements>,
     /// The tenure in which each such transaction first wrote to a segment.
@@ -69,8 +69,8 @@ impl Checker {
     }
 
     /// A manifest is the same wherever it was computed.
-    pub fn applied(&mut self, segment: SegmentId, txn: TxnId, contents: &Contents) {
-        let is_right = self.contents.get(&(segment, txn)).is_none_or(|committed| committed == contents);
+    pub fn applied(&mut self, segment: SegmentId, txn: TxnId, writes: &WriteSet) {
+        let is_right = self.write_sets.get(&(segment, txn)).is_none_or(|committed| committed == writes);
         self.require(is_right, || {
             format!("a copy of segment {segment} applied a write set that did not commit, of {txn}")
         });
@@ -102,7 +102,7 @@ impl Checker {
                     format!("{txn} committed with a write set which its members would not apply")
                 });
                 self.check_statements(segment, txn, &primarys.contents);
-                self.contents.insert((segment, txn), primarys.contents);
+                self.write_sets.insert((segment, txn), primarys);
             }
             self.takeovers +=
                 u64::from(self.first_tenures.get(&(segment, txn)).is_some_and(|it| *it < membership.tenure));
@@ -137,8 +137,9 @@ impl Checker {
     /// Whether a copy has every commit, applied or prepared, and every file.
     pub fn is_whole(&self, segment: SegmentId, image: &Image, disk: &Disk) -> bool {
         let has = |&(commit, txn): &(CommitNumber, TxnId)| {
-            let is_right =
-                |writes: &WriteSet| self.contents.get(&(segment, txn)).is_none_or(|it| *it == writes.contents);
+            let is_right = |writes: &WriteSet| {
+                self.write_sets.get(&(segment, txn)).is_none_or(|it| it.contents == writes.contents)
+            };
             (commit <= image.applied() || image.prepared.get(&txn).is_some_and(is_right)) && disk.files.contains(&txn)
         };
         self.chains.get(&segment).into_iter().flatten().all(has)

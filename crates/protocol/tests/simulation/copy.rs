@@ -11,7 +11,7 @@ use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Txn
 use rand::Rng;
 
 use crate::network::{Envelope, Message, Node, Outcome};
-use crate::work::{Contents, Work, WriteSet};
+use crate::work::{Work, WriteSet};
 use crate::world::{Bug, Context};
 
 /// A caller gives up on a request that has waited this long.
@@ -47,7 +47,7 @@ pub struct Store {
     pub image: Image,
     work: BTreeMap<TxnId, Work>,
     /// Not yet shown to the checker.
-    applied: Vec<(TxnId, Contents)>,
+    applied: Vec<(TxnId, WriteSet)>,
     bug: Option<Bug>,
     horizon: CommitNumber,
     /// Not yet taken off the disk.
@@ -72,7 +72,7 @@ impl CommitStore for Store {
         self.work.remove(&txn);
         let Some(writes) = self.image.prepared.remove(&txn) else { return false };
         self.image.chain.push_back((commit, txn));
-        self.applied.push((txn, writes.contents));
+        self.applied.push((txn, writes));
         true
     }
 
@@ -228,8 +228,8 @@ impl Process {
         let tenure = self.replica.tenure();
         self.store.bug = context.bug;
         self.replica.follow(heartbeat, &mut self.store)?;
-        for (txn, contents) in self.store.applied.drain(..) {
-            context.checker.applied(self.segment, txn, &contents);
+        for (txn, writes) in self.store.applied.drain(..) {
+            context.checker.applied(self.segment, txn, &writes);
             context.checker.released(self.segment, txn, self.replica.me());
         }
         self.defers_backfill = heartbeat.defers_backfill;
