@@ -47,7 +47,7 @@ their write sets name different files for the same rows. The old primary would w
 Back as the mirror, it would also have kept its own, since a write set was known by its statements alone.
 
 We tried to make the two write sets always equal, by having the coordinator name the bundles. That fails when the statement that bundled is cancelled, and it would make safety depend on every later change to how
-a write set is gathered. Labels do not. With the check on them removed, the simulation first fails at seed 383, so the usual 300 seeds would have missed it; that planted bug runs until it is caught.
+a write set is gathered. Labels do not. With the check on them removed, it took 383 seeds for two manifests really to differ, which is more than a usual run has. So the checker compares the labels too, and catches that at once.
 
 A primary that was killed used to get its role back as soon as it restarted, since it was whole and at home. It has none of the open work, so the mirror now comes first while transactions are open.
 
@@ -55,13 +55,18 @@ A primary that was killed used to get its role back as soon as it restarted, sin
 
     LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol taken_over
 
-SEEDS_SENTENCE It runs the real `Replica`, `WorkPosition`, `TenureHistory` and log, but models the store, with one file for each transaction.
+At `ca03dd16` we ran 640,000 seeds, short of the million that was the aim, and 10,000 more after later merges. None broke a rule of safety. It runs the real `Replica`, `WorkPosition`, `TenureHistory` and log, but models the store, with one file for each transaction.
 `crates/storage/tests/store/takeover.rs` takes real stores through the same steps.
 
 Two of its new checks were too strict at first, and were narrowed to transactions that may still commit. After a transaction has ended, a late call can bring back an old write set, or begin its work anew; nothing reads either.
 
-**Seed 132345 fails, and is not fixed.** It does not involve a takeover. The disks at both of a segment's homes are replaced within 0.4 s, while a stand-in is whole, and the leader drops the stand-in on reports from just before.
-The segment is then refused, and nothing is answered wrongly. A real host would keep the stand-in's folder until two whole copies are found elsewhere, which the simulation does not model, but the leader would not bring it back by itself.
+**Seven of those seeds fail to recover, and are not fixed.** In each, the disks at both of a segment's homes are replaced within 6 s. The simulation thought that survivable, and the segment is refused for good. Nothing is answered wrongly.
+
+| Seeds at `ca03dd16` | Why the segment stays down |
+| --- | --- |
+| 132345, 214196 | A stand-in is whole, but the leader drops it on reports from just before. A real host would keep its folder, which the simulation does not model, but the leader would not bring it back by itself. |
+| 162281, 211794, 313670 | The first disk went back to a time when it had prepared the last commits. It cannot apply them, because the log has since forgotten their links. |
+| 345149, 362405 | The same, but what stops it is an outdated label. Here labels cost availability: the copy has the right rows, and cannot know that. |
 
 ## A load that commits as it goes
 
