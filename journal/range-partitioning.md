@@ -69,6 +69,8 @@ Taking each step for all rows together brought two percentiles from 4.4 s to 3.3
 - A running or open-ended sum of floats, or a variance of them. Its rounding depends on taking each row in turn.
 - A RANGE or GROUPS frame with an offset, when the groups of peers are more than 64,000. Its edge has no bound in rows.
 - `lag` or `nth_value` by an offset that is not a constant, or beyond 4,096; and `string_agg` or `array_agg` over an open frame.
+- A window whose longest row, times the rows of a piece's edges, is more than a few megabytes. The number of pieces first went by the mean width,
+  and `lag(body, 1000)` then failed with 53200 where 3,000 rows of 100 kB came last among 600,000 short ones. It now allows for the widest row too.
 - One huge group of peers among very many, under a call that looks at peers.
 - The last step of a mode, which sees each distinct value of its group once.
 - A percentile beside `string_agg`, or with a fraction that is not a constant.

@@ -20,6 +20,8 @@ FAT = "(SELECT event_id, shipment_id, shipper_id, delay_minutes, lpad(event_id::
 # Rows of 1 to 15 MB, of which a tenth does not compress.
 LONG_ROWS = """SELECT n, repeat(noise, n % 15 + 1) AS s FROM generate_series(1, 30) n,
     (SELECT repeat(string_agg(md5(i::text), ''), 10) AS noise FROM generate_series(1, 3125) i) x"""
+FIRST_EVENTS = "shipment_event WHERE event_id < 1000000"
+LATE_LONG = "lpad(event_id::text, CASE WHEN event_id < 999000 THEN 8 ELSE 200000 END)"
 WIDE = range(1000)
 
 SETUP = [
@@ -140,6 +142,9 @@ SPILLS = {
     "group": query(f"SELECT max(n) FROM (SELECT pad, count(*) AS n FROM {FAT} a GROUP BY 1) g"),
     "distincts": query("SELECT " + ", ".join(f"count(DISTINCT event_id / {n})" for n in range(1, 21)) + " FROM shipment_event"),
     "percentiles": query(f"SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY pad), percentile_cont(0.9) WITHIN GROUP (ORDER BY event_id) FROM {FAT} a"),
+    # The few long rows come last, so a window in pieces would send them all to every segment.
+    "long_edges": query(f"SELECT max(l) FROM (SELECT lag(pad, 1000) OVER (ORDER BY event_id) AS l FROM (SELECT event_id, {LATE_LONG} AS pad FROM {FIRST_EVENTS} OFFSET 0) a) w"),
+    "long_arguments": query(f"SELECT max(l) FROM (SELECT lag({LATE_LONG}, 1000) OVER (ORDER BY event_id) AS l FROM {FIRST_EVENTS}) w"),
     "first_element": query(f"SELECT (array_agg(pad ORDER BY event_id DESC))[1], count(*) FROM {FAT} a"),
     "top_k": query(f"SELECT * FROM {FAT} a ORDER BY shipper_id, pad OFFSET 900000 LIMIT 10"),
     "set_operations": query(f"SELECT count(*) FROM (SELECT pad FROM {FAT} a EXCEPT ALL (SELECT pad FROM {FAT} b INTERSECT SELECT pad FROM {FAT} c WHERE shipper_id > 3)) s"),

@@ -25,6 +25,11 @@ async fn every_operator_finishes_on_more_rows_than_fit() {
 }
 
 #[tokio::test]
+async fn a_window_in_pieces_finishes_though_its_few_long_rows_lie_together() {
+    set_hogs_on_a_cluster("--rows 1000000 --clients 1 long_edges long_arguments").await;
+}
+
+#[tokio::test]
 async fn many_queries_that_spill_finish_together() {
     set_hogs_on_a_cluster("--rows 200000 --clients 40 left_join group percentiles window many_joins").await;
 }
@@ -52,7 +57,9 @@ async fn patterns_that_cannot_all_be_kept_are_answered() {
 
 #[tokio::test]
 async fn memory_that_nobody_reserves_fails_only_its_own_queries() {
-    set_hogs_on_a_cluster("--rows 200000 --clients 1,4 submatches repeated_choice").await;
+    let report = set_hogs_on_a_cluster("--rows 200000 --clients 1,4 submatches repeated_choice").await;
+    // If it were answered, the guard would have had nothing to stop.
+    assert!(report.lines().any(|line| line.starts_with("repeated_choice") && line.ends_with("4 53200")), "{report}");
 }
 
 #[tokio::test]

@@ -49,6 +49,11 @@ impl Widths {
         self.fixed + self.variable.iter().map(length).sum::<usize>()
     }
 
+    /// The most that any of the first `rows` takes.
+    pub fn widest(&self, rows: usize) -> usize {
+        if self.variable.is_empty() { self.fixed } else { (0..rows).map(|row| self.row(row)).max().unwrap_or(0) }
+    }
+
     /// How many of the first of these rows make a piece of at most `bytes`: at least one, at most a batch.
     pub fn fitting(&self, rows: impl ExactSizeIterator<Item = usize>, bytes: usize) -> usize {
         if self.variable.is_empty() {

@@ -11,6 +11,7 @@ use plan::physical::{Coarsen, Operator};
 
 use super::Planner;
 use super::aggregate::Grouping;
+use super::ranges::only_where;
 use crate::cost;
 use crate::estimate::{Profile, combinations};
 use crate::path::Path;
@@ -119,9 +120,7 @@ fn value_of(aggregate: &Aggregate) -> Option<Expr> {
     if aggregate.function != AggregateFunction::Mode && ascending_fraction(aggregate).is_none() {
         return None;
     }
-    let value = aggregate.order_by[0].expr.clone();
-    let Some(filter) = aggregate.filter.clone() else { return Some(value) };
-    Some(Expr::Case { otherwise: Box::new(Expr::null(value.ty())), branches: vec![(filter, value)] })
+    Some(only_where(aggregate.filter.as_ref(), aggregate.order_by[0].expr.clone()))
 }
 
 /// About what share of the values are less than a percentile's, if its fraction is a valid constant.

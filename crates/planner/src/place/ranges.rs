@@ -8,10 +8,10 @@
 
 use expr::{Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
-use model::{MotionId, Result, Rule, Type};
-use plan::Window;
+use model::{Layout, MotionId, Result, Rule, Type};
 use plan::logical::Logical;
 use plan::physical::{Operator, PiecewiseWindow, RangePartition, Ranges};
+use plan::{Window, WindowFunction};
 
 use super::Planner;
 use crate::cost;
@@ -113,6 +113,29 @@ impl Planner<'_> {
         suits.then(|| (column, common.iter().map(|&(value, _)| Expr::Literal(value.clone(), column.ty)).collect()))
     }
 
+    /// Computes the strings that a window's calls take beneath it, so that the sample sees how long they are.
+    fn with_strings_computed(&mut self, input: Path, mut window: Window) -> (Path, Window) {
+        use WindowFunction::*;
+        let mut computed = Vec::new();
+        for (_, call) in &mut window.calls {
+            let (values, filter) = match &mut call.function {
+                RowNumber | Rank | DenseRank | PercentRank | CumeDist | Ntile(_) => continue,
+                Lag { value, default, .. } | Lead { value, default, .. } => (vec![value, default], None),
+                FirstValue(value) | LastValue(value) | NthValue(value, _) => (vec![value], None),
+                Aggregate(aggregate) => (aggregate.args.iter_mut().collect(), aggregate.filter.as_ref()),
+            };
+            for value in values {
+                if matches!(value.ty().layout(), Layout::Text | Layout::Bytes)
+                    && !matches!(value, Expr::Column(_) | Expr::Literal(..))
+                {
+                    let column = self.columns.add("argument", value.ty());
+                    computed.push((column, only_where(filter, std::mem::replace(value, column.into()))));
+                }
+            }
+        }
+        (self.extend(input, &computed), window)
+    }
+
     /// The window in pieces, if it can be cut and may have a huge partition.
     pub(super) fn piecewise_window(
         &mut self,
@@ -122,6 +145,7 @@ impl Planner<'_> {
         width: f64,
     ) -> Option<Path> {
         let edge_rows = self.edge_rows(window).filter(|_| self.is_worth_cutting(input, largest_share))?;
+        let (input, window) = &self.with_strings_computed(input.clone(), window.clone());
         let may_part_peers = !window.looks_at_peers();
         let piece = self.columns.add("piece", Type::Int4);
         let segment = self.columns.add("segment", Type::Int4);
@@ -134,6 +158,12 @@ impl Planner<'_> {
         let cost = cost::sort(volume) + cost::copy(volume);
         Some(moved.then(Operator::PiecewiseWindow(piecewise), input.rows, cost).made_by(Rule::PiecewiseWindow))
     }
+}
+
+/// A value that is not computed, and so cannot fail, for the rows that an aggregate's FILTER refuses.
+pub(super) fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
+    let Some(filter) = filter.cloned() else { return value };
+    Expr::Case { otherwise: Box::new(Expr::null(value.ty())), branches: vec![(filter, value)] }
 }
 
 fn comparisons(key: Column, op: CompareOp, values: &[Expr]) -> Vec<Expr> {

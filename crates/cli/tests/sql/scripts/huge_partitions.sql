@@ -18,6 +18,11 @@ SELECT sum(a * (id % 13)), sum(b * (id % 13)), sum(c * (id % 13)), sum(d::bigint
 FROM (SELECT id, row_number() OVER w a, ntile(7) OVER w b, lag(amount) OVER w c, lead(id, 40, -1) OVER w d, lag(note, 3) OVER w e,
           first_value(id) OVER w f, nth_value(id, 5) OVER w g
       FROM skewed WINDOW w AS (PARTITION BY region ORDER BY note, id)) s;
+-- Strings are computed before the rows are cut, but not for those that a FILTER refuses.
+SELECT sum(length(a) * (id % 13)), sum(length(b) * (id % 13)), sum(length(c) * (id % 13))
+FROM (SELECT id, lag(note || id, 2, region || '!') OVER w a, max((100 / (id % 7))::text) FILTER (WHERE id % 7 > 0) OVER w b,
+          string_agg(upper(note), repeat('-', id % 3)) OVER (w ROWS 2 PRECEDING) c
+      FROM skewed WINDOW w AS (ORDER BY score, id)) s;
 SELECT sum(a * (id % 13)), sum(b * (id % 13)), sum(c * (id % 13)), sum(d)
 FROM (SELECT id, sum(amount) OVER (w ROWS BETWEEN 3 PRECEDING AND 2 FOLLOWING) a, sum(id) OVER (w ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING) b,
           count(*) FILTER (WHERE id % 3 = 0) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 4 PRECEDING) c,

@@ -8,10 +8,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use model::{Batch, Layout, Result};
 
+use crate::rowset::block::Widths;
 use crate::rowset::mix;
 
 /// Strings are cut to this length. A splitter need not be the key of any row, so that costs only evenness.
 const LONGEST_KEY_BYTES: usize = 128;
+/// No row is more than this many times as wide as the width that is reported. The widest may all lie at the pieces' edges.
+const WIDEST_PER_REPORTED: usize = 4;
 
 pub struct Sample {
     /// It holds between this many rows and twice as many, once it has been offered enough.
@@ -19,13 +22,14 @@ pub struct Sample {
     stride: usize,
     offered_rows: usize,
     offered_bytes: usize,
+    widest_row: usize,
     keys: Vec<Batch>,
     rows: usize,
 }
 
 impl Sample {
     pub fn new(least_rows: usize) -> Self {
-        Self { least_rows, stride: 1, offered_rows: 0, offered_bytes: 0, keys: Vec::new(), rows: 0 }
+        Self { least_rows, stride: 1, offered_rows: 0, offered_bytes: 0, widest_row: 0, keys: Vec::new(), rows: 0 }
     }
 
     /// Counts a batch, and returns the rows whose keys are to be [added](Self::add).
@@ -33,6 +37,7 @@ impl Sample {
         let offered = self.offered_rows..self.offered_rows + batch.rows();
         self.offered_rows = offered.end;
         self.offered_bytes += batch.flat_bytes();
+        self.widest_row = self.widest_row.max(Widths::of(batch.columns()).widest(batch.rows()));
         let runs = offered.start / self.stride..offered.end.div_ceil(self.stride);
         let drawn = runs.map(|run| run * self.stride + mix(run as u64) as usize % self.stride);
         drawn.filter(|row| offered.contains(row)).map(|row| (row - offered.start) as u32).collect()
@@ -59,15 +64,17 @@ impl Sample {
         self.keys.iter().map(Batch::held_bytes).sum()
     }
 
-    /// Empties the sample. After the keys come two columns: how many rows each row stands for, and how many bytes.
+    /// Empties the sample. After the keys come two columns: how many rows each row stands for, and the width
+    /// to allow for each of those.
     pub fn take(&mut self) -> Result<Option<Batch>> {
         if self.rows == 0 {
             return Ok(None);
         }
         let rows = std::mem::take(&mut self.rows);
         let mut columns = Batch::concat(&std::mem::take(&mut self.keys))?.into_columns();
-        for share in [self.stride, self.offered_bytes / rows] {
-            columns.push(Arc::new(Int64Array::from_value(share as i64, rows)));
+        let width = (self.offered_bytes / self.offered_rows).max(self.widest_row / WIDEST_PER_REPORTED);
+        for number in [self.stride, width] {
+            columns.push(Arc::new(Int64Array::from_value(number as i64, rows)));
         }
         Ok(Some(Batch::new(columns, rows)))
     }

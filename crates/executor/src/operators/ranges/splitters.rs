@@ -78,7 +78,7 @@ pub struct Limits {
     pub shared_rows: usize,
 }
 
-/// What every segment may be sent of all the pieces together.
+/// What every segment may be sent of all the pieces together. Rows of uneven width can make that a few times more.
 const SHARED_BYTES: usize = 2 << 20;
 
 /// Returns the splitters in order, given the [samples](super::sample::Sample::take) of all segments.
@@ -90,7 +90,7 @@ pub fn choose(sample: &Batch, columns: &KeyColumns, limits: &Limits, rules: &Rul
     let total = |numbers: &[i64]| numbers.iter().sum::<i64>() as usize;
     let weights = numbers(key_columns);
     let all_rows = total(weights);
-    let row_bytes = total(numbers(key_columns + 1)) / all_rows;
+    let row_bytes = numbers(key_columns + 1).iter().copied().max().unwrap_or(0) as usize;
     let most_pieces = limits.most_pieces.min(SHARED_BYTES / (limits.shared_rows * row_bytes).max(1)).max(1);
 
     let keys = Key::of_batch(&sample, &columns.order)?;
