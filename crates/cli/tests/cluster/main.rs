@@ -19,6 +19,7 @@ mod releases;
 mod restart;
 mod resumption;
 mod rewrites;
+mod takeover;
 mod upgrade;
 mod workload;
 

@@ -6,3 +6,4 @@ mod measurements;
 mod recovery;
 mod rewrites;
 mod snapshots;
+mod takeover;
