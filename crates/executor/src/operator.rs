@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use memory::Account;
+use memory::packing::NarrowBatch;
 use model::{Batch, MotionId, Result};
 
 /// What any operator is made with, besides its plan node.
@@ -67,6 +68,12 @@ pub trait Collective: Breaker {
 
 pub trait Writer: Send {
     fn push(&mut self, batch: Batch) -> Result<()>;
+
+    /// Takes a message of a partitioned motion. A writer may store it as it is, if it is sorted by partition.
+    fn push_message(&mut self, message: NarrowBatch) -> Result<()> {
+        message.into_batches().try_for_each(|batch| self.push(batch?))
+    }
+
     fn finish(self: Box<Self>) -> Result<()>;
 }
 

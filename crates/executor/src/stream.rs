@@ -8,12 +8,15 @@ use std::task::Poll;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use memory::packing::NarrowBatch;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
 use crate::operator::Transform;
 
 pub type Rows = BoxStream<'static, Result<Batch>>;
+/// One worker's part of a partitioned motion, not yet widened. Most of its messages are sorted by partition.
+pub type Messages = BoxStream<'static, Result<NarrowBatch>>;
 
 /// Where the body of a [`generate`]d stream puts its batches.
 pub struct Output(Arc<Mutex<Option<Batch>>>);
@@ -84,9 +87,9 @@ pub fn transform(mut input: Rows, mut transform: Box<dyn Transform>) -> Rows {
 
 /// Wraps the output of an operator that shares state with other queries. Unwinding could corrupt that state, so the
 /// memory guard refuses the operator's allocations only in code that it marks as [`memory::refusable`].
-pub fn sharing_state(rows: Rows) -> Rows {
-    struct Guarded(Option<Rows>);
-    impl Drop for Guarded {
+pub fn sharing_state<T: 'static>(rows: BoxStream<'static, T>) -> BoxStream<'static, T> {
+    struct Guarded<T>(Option<BoxStream<'static, T>>);
+    impl<T> Drop for Guarded<T> {
         fn drop(&mut self) {
             memory::charge_to_process(|| self.0 = None);
         }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::{QueryAllocations, charge_to_process};
-use crate::spill::{SpillArea, SpillPages, SpillWriter};
+use crate::spill::{SpillArea, SpillBlocks, SpillPages, SpillWriter};
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -317,6 +317,10 @@ impl Account {
 
     pub fn spill(&self) -> Result<SpillWriter> {
         Ok(SpillWriter::new(self.holder.broker.spill_area.clone(), self.meter.clone()))
+    }
+
+    pub fn spill_blocks(&self) -> Result<SpillBlocks> {
+        SpillBlocks::new(self.holder.broker.spill_area.clone(), self.meter.clone())
     }
 
     pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {

@@ -2,9 +2,10 @@
 //!
 //! A spill file has no name, so the kernel frees it when its last descriptor closes: after success, error,
 //! cancel and crash alike. It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
-//! [`SpillPages`] is for the rare operator that has to change what it has written.
+//! [`SpillBlocks`] is such a file whose blocks are read in any order. [`SpillPages`] is for the rare operator that has to change what it has written.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::buffer::Buffer;
 use model::{Batch, Result, SqlError, SqlState};
+use parking_lot::Mutex;
 
 use crate::broker::Meter;
 use crate::packing::{self, Compression, NarrowBatch};
@@ -36,6 +38,16 @@ impl SpillArea {
 
     pub(crate) fn used(&self) -> u64 {
         self.used.load(Relaxed)
+    }
+
+    /// Appends a batch to `out` as one block.
+    fn pack(&self, batch: &NarrowBatch, out: &mut Vec<u8>) -> Result<()> {
+        let start = out.len();
+        out.extend([0; HEADER_BYTES]);
+        let may_reach_disk = self.used() > CACHED_BYTES;
+        packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, out)?;
+        seal(&mut out[start..]);
+        Ok(())
     }
 
     /// The quota: a process's spill files never take more than they leave free, so commits always have room.
@@ -121,10 +133,8 @@ impl SpillWriter {
 
     /// Writes a batch as [`SpillWriter::write_coded`] does. It is read back widened.
     pub fn write_narrow(&mut self, batch: &NarrowBatch) -> Result<()> {
-        let mut block = vec![0; HEADER_BYTES];
-        let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
-        packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
-        seal(&mut block);
+        let mut block = Vec::new();
+        self.contents.area.pack(batch, &mut block)?;
 
         let contents = &mut self.contents;
         let file = match &mut contents.file {
@@ -205,6 +215,51 @@ impl Iterator for SpillReader {
 
     fn next(&mut self) -> Option<Result<Batch>> {
         (self.offset < self.contents.bytes).then(|| self.read_block())
+    }
+}
+
+/// A file to which any thread may append many blocks at once. Its user remembers where they are.
+///
+/// The kernel's work is mostly for each file and each call, so 64 partitions in one of these take a quarter of the time
+/// that they would in 64 files.
+pub struct SpillBlocks {
+    file: File,
+    area: Arc<SpillArea>,
+    counted: Mutex<Contents>,
+    meter: Arc<Meter>,
+}
+
+impl SpillBlocks {
+    pub(crate) fn new(area: Arc<SpillArea>, meter: Arc<Meter>) -> Result<Self> {
+        let file = tempfile::tempfile_in(&area.dir)?;
+        Ok(Self { file, counted: Mutex::new(Contents::new(area.clone())), area, meter })
+    }
+
+    /// Appends a batch to `blocks` as one more block, and returns where it is among them.
+    pub fn pack(&self, batch: &NarrowBatch, blocks: &mut Vec<u8>) -> Result<Range<u64>> {
+        let start = blocks.len() as u64;
+        self.area.pack(batch, blocks).map(|()| start..blocks.len() as u64)
+    }
+
+    /// Writes what [`Self::pack`] has made, and returns where that begins in the file.
+    pub fn append(&self, blocks: &[u8]) -> Result<u64> {
+        let mut counted = self.counted.lock();
+        let start = counted.bytes;
+        counted.count(blocks.len() as u64, &self.meter)?;
+        drop(counted);
+        self.file.write_all_at(blocks, start)?;
+        Ok(start)
+    }
+
+    /// Reads the one block that lies at these bytes of the file.
+    pub fn read(&self, place: Range<u64>) -> Result<NarrowBatch> {
+        let length = (place.end - place.start) as usize;
+        crate::make_room(length)?;
+        let mut block = vec![0; length];
+        self.file.read_exact_at(&mut block, place.start)?;
+        let (header, rest) = block.split_at(HEADER_BYTES);
+        let length = unseal(header, rest)?.0.len();
+        packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
     }
 }
 

@@ -243,6 +243,8 @@ pub enum Rule {
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,
+    /// Has a large redistribution sort its rows for the receiver's buckets or join partitions too, which then store them as they come.
+    PartitionedMotion,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
 

@@ -482,6 +482,13 @@ SELECT count(DISTINCT k) FROM fact;
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: narrow_motion_buffers
 SELECT count(*) FROM fact;
+-- fires: partitioned_motion
+SELECT count(*), sum(n) FROM (SELECT id % 400000 AS g, count(*) AS n FROM (SELECT id FROM lopsided UNION ALL SELECT id FROM long) ids GROUP BY 1) groups;
+-- fires: partitioned_motion
+SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY id / 3 ORDER BY id) AS n FROM lopsided) numbered;
+-- These groups are few enough to stay in one table.
+-- does not fire: partitioned_motion
+SELECT count(*), sum(n) FROM (SELECT owner, count(*) AS n FROM lopsided GROUP BY owner) groups;
 -- fires: deferred_motion_wakeups
 SELECT sum(k) FROM fact;
 -- does not fire: deferred_motion_wakeups

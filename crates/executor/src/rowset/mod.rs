@@ -7,6 +7,8 @@ pub mod columns;
 pub mod interner;
 pub mod key;
 pub mod oversize;
+pub mod partition_store;
+pub mod placement;
 pub mod projection;
 
 #[cfg(test)]

@@ -16,16 +16,16 @@ use crate::stream::{self, Rows};
 
 /// A copy of a batch that keeps alive little more than its own rows. Only small dictionaries stay.
 pub fn compact(batch: &Batch) -> Result<Batch> {
-    let compact = |array: ArrayRef| -> Result<ArrayRef> {
-        if array.get_buffer_memory_size() <= model::batch::flat_bytes(&array) * 5 / 4 + 256 {
-            return Ok(array);
-        }
-        model::copying::join_runs(&[(&array, 0..0), (&array, 0..array.len())])
-    };
-    Ok(Batch::new(
-        batch.flatten_sparse()?.into_columns().into_iter().map(compact).collect::<Result<_>>()?,
-        batch.rows(),
-    ))
+    let columns = batch.flatten_sparse()?.into_columns().into_iter().map(compact_column);
+    Ok(Batch::new(columns.collect::<Result<_>>()?, batch.rows()))
+}
+
+/// Copies an array if it keeps alive much more than its own values.
+pub fn compact_column(array: ArrayRef) -> Result<ArrayRef> {
+    if array.get_buffer_memory_size() <= model::batch::flat_bytes(&array) * 5 / 4 + 256 {
+        return Ok(array);
+    }
+    model::copying::join_runs(&[(&array, 0..0), (&array, 0..array.len())])
 }
 
 /// Clones write to the same spool.

@@ -13,9 +13,9 @@ use plan::physical::{NodeId, NodeObservation, Plan};
 use crate::job::{Job, JobReport, Role};
 use crate::runtime::memory_need::PLAN_COPIES;
 use crate::runtime::observation::ObserveJob;
-use crate::runtime::phases;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
+use crate::runtime::{partitioned, phases};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
 
@@ -77,6 +77,7 @@ impl Executor {
         let rules = context.rules.unfired();
         let most_senders = plan.grid.most_senders();
         let buffer_bytes = tuning.motion_buffer_bytes;
+        let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let local = SiteContext {
             here,
             grid: plan.grid,
@@ -85,6 +86,7 @@ impl Executor {
             tuning,
             loading: phases::loading(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
+            partitioned_motions,
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
             memory,

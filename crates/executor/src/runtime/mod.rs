@@ -11,6 +11,7 @@ pub mod dispatch;
 pub mod executor;
 pub mod memory_need;
 pub mod observation;
+mod partitioned;
 pub mod phases;
 mod pipeline;
 pub mod progress;

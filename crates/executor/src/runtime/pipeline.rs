@@ -14,6 +14,7 @@ use model::{Result, Rule, Site, SqlError};
 use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
+use crate::operators::join::ProbeInput;
 use crate::operators::rowwise;
 use crate::operators::{aggregate, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
@@ -86,14 +87,17 @@ impl Run {
             Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
-                let probe = input(0)?;
+                let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
+                    Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
+                    _ => input(0)?.into_iter().map(coalesce).map(ProbeInput::Rows).collect(),
+                };
                 if built.outputs_nothing()
                     && !node.writes_when_read()
                     && self.local.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
                 {
                     return Ok(vec![stream::nothing()]);
                 }
-                Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
+                Ok(join::probe(built, probe))
             }
             Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
                 let workers = input(0)?;

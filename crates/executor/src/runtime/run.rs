@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
+use memory::packing::NarrowBatch;
 use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
@@ -22,7 +24,7 @@ use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
-use crate::stream::Rows;
+use crate::stream::{Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
 
@@ -37,6 +39,13 @@ pub enum Prepared {
     /// In place of a breaker that was not filled: see [`crate::runtime::clustered`].
     Ranges(Arc<columnar::KeyRanges>),
     Spool(Arc<Spool>),
+}
+
+/// What the workers of a phase put into its sink.
+enum Input {
+    Rows(Vec<Rows>),
+    /// From a [partitioned](crate::runtime::partitioned) motion.
+    Messages(Vec<Messages>),
 }
 
 /// One job on one site, as the runtime sees it.
@@ -114,8 +123,11 @@ impl Run {
                     if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.most_workers) };
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if self.local.grid.contains(phase.gang, self.local.here) {
-                    let workers = self.open(phase.input, phase.gang, width)?;
-                    try_join(feeders, self.fill(&phase, workers, width)).await?;
+                    let input = match self.open_messages(phase.input, phase.gang, width) {
+                        Some(workers) => Input::Messages(workers),
+                        None => Input::Rows(self.open(phase.input, phase.gang, width)?),
+                    };
+                    try_join(feeders, self.fill(&phase, input, width)).await?;
                 } else {
                     feeders.await?;
                 }
@@ -205,19 +217,20 @@ impl Run {
         })
     }
 
-    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, workers: Vec<Rows>, width: usize) -> Result<()> {
-        match phase.sink {
-            Sink::Build(node) => {
+    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, input: Input, width: usize) -> Result<()> {
+        match (phase.sink, input) {
+            (Sink::Build(node), input) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, &self.local.tuning)?;
-                self.write_all(node, workers, || Ok(builder.writer())).await?;
+                let setup = self.local.setup(node, width);
+                let builder = join::Builder::new(node, &setup, sites, &self.placement_keys(node), &self.local.tuning)?;
+                self.write_all(node, input, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
                     self.complete_filter(filter).await?;
                 }
             }
-            Sink::Prefilter(node) => {
+            (Sink::Prefilter(node), input) => {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
                 let memory = &self.local.meter(node).memory;
                 let sites = self.local.grid.size(phase.gang).into();
@@ -229,10 +242,16 @@ impl Run {
                     &self.local.tuning,
                 );
                 let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
-                self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
+                self.write_all(node, input, || Ok(Box::new(writer()?))).await?;
                 self.complete_filter(filter).await?;
             }
-            Sink::Breaker(node, kind) => {
+            (Sink::Breaker(node, _), input @ Input::Messages(_)) => {
+                let breaker = self.breaker_of_messages(node, width)?;
+                let rows = self.write_all(node, input, || breaker.clone().writer()).await?;
+                let workers = workers_for(rows as f64, width);
+                self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
+            }
+            (Sink::Breaker(node, kind), Input::Rows(workers)) => {
                 let setup = self.local.setup(node, width);
                 let collective = |it: Arc<dyn Collective>| (it.clone() as Arc<dyn Breaker>, Some(it));
                 let (breaker, collective) = match kind {
@@ -244,7 +263,7 @@ impl Run {
                     BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
                 let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
-                let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
+                let rows = self.write_all(node, Input::Rows(workers), || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 let breaker = match collective {
                     Some(collective) => self.run_rounds(node, collective, workers).await?,
@@ -252,15 +271,16 @@ impl Run {
                 };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
             }
-            Sink::Spool(node) => {
+            (Sink::Spool(node), Input::Rows(workers)) => {
                 let Operator::With { cte, .. } = node.operator else { unreachable!("only a With fills a spool") };
                 let spool = SpoolWriter::new(phase.input.column_ids(), &self.local.meter(node).memory);
                 // Every reader would pay again for each tiny batch.
                 let workers = workers.into_iter().map(coalesce).collect();
-                self.write_all(node, workers, || Ok(Box::new(spool.clone()))).await?;
+                self.write_all(node, Input::Rows(workers), || Ok(Box::new(spool.clone()))).await?;
                 self.offer(cte, &spool.into_spool(), &node.inputs[1]);
             }
-            Sink::Results => {
+            (Sink::Spool(_) | Sink::Results, Input::Messages(_)) => unreachable!("no motion is partitioned for these"),
+            (Sink::Results, Input::Rows(workers)) => {
                 let results = self.results.as_ref().expect("the coordinator has the results");
                 let deliver = |mut rows: Rows| {
                     let results = results.clone();
@@ -287,17 +307,33 @@ impl Run {
     async fn write_all(
         &self,
         sink: &Node,
-        workers: Vec<Rows>,
+        input: Input,
         new_writer: impl Fn() -> Result<Box<dyn Writer>>,
     ) -> Result<usize> {
-        let drain = |mut rows: Rows| {
+        match input {
+            Input::Rows(workers) => self.drain(sink, workers, new_writer, Batch::rows, Writer::push).await,
+            Input::Messages(workers) => {
+                self.drain(sink, workers, new_writer, NarrowBatch::rows, Writer::push_message).await
+            }
+        }
+    }
+
+    async fn drain<T: Send + 'static>(
+        &self,
+        sink: &Node,
+        workers: Vec<BoxStream<'static, Result<T>>>,
+        new_writer: impl Fn() -> Result<Box<dyn Writer>>,
+        rows_of: fn(&T) -> usize,
+        push: fn(&mut (dyn Writer + 'static), T) -> Result<()>,
+    ) -> Result<usize> {
+        let drain = |mut rows: BoxStream<'static, Result<T>>| {
             let mut writer = new_writer()?;
             let meter = self.local.meter(sink);
             Ok(async move {
                 let mut count = 0;
                 while let Some(batch) = rows.try_next().await? {
-                    count += batch.rows();
-                    meter.time(|| writer.push(batch))?;
+                    count += rows_of(&batch);
+                    meter.time(|| push(&mut *writer, batch))?;
                 }
                 meter.time(|| writer.finish()).map(|()| count)
             })

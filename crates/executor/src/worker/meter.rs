@@ -4,6 +4,7 @@
 //! than one batch after its thread's slice has ended or the memory guard has cancelled its query.
 
 use std::cell::Cell;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, ready};
@@ -12,10 +13,11 @@ use std::time::{Duration, Instant};
 use expr::Sleep;
 use futures::{FutureExt, StreamExt};
 use memory::{Account, QuerySpeed};
+use model::Result;
 use plan::physical::{NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
-use crate::stream::Rows;
+use crate::stream::{Messages, Rows};
 use crate::worker::key_sample::KeySample;
 use crate::worker::scheduler::slice_is_over;
 
@@ -25,6 +27,13 @@ const PAUSE: Duration = Duration::from_millis(5);
 thread_local! {
     /// All the time that meters on this thread have charged. An operator is not charged again for its inputs.
     static CHARGED_NANOS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The timers on which a worker may be waiting.
+#[derive(Default)]
+struct Waits {
+    pause: Option<Pin<Box<tokio::time::Sleep>>>,
+    alarm: Option<Pin<Box<tokio::time::Sleep>>>,
 }
 
 /// One node's counters on one site.
@@ -70,6 +79,42 @@ impl Meter {
         result
     }
 
+    /// Is ready, with the time, once a worker may go on to its next batch.
+    fn poll_turn(&self, waits: &mut Waits, context: &mut std::task::Context<'_>) -> Poll<Result<Instant>> {
+        let now = Instant::now();
+        if slice_is_over(now) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.memory.check()? == QuerySpeed::Slow {
+            ready!(waits.pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
+        }
+        while let Some(end) = self.sleep.end() {
+            let alarm = waits.alarm.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(end.into())));
+            ready!(alarm.poll_unpin(context));
+            waits.alarm = None;
+        }
+        Poll::Ready(Ok(now))
+    }
+
+    /// Does for the messages of a partitioned motion what [`Self::watch`] does for batches. Their senders have bounded them.
+    pub fn watch_messages(self: &Arc<Self>, mut messages: Messages) -> Messages {
+        self.streams_opened.fetch_add(1, Relaxed);
+        let meter = self.clone();
+        let mut waits = Waits::default();
+        let next = move |context: &mut std::task::Context<'_>| {
+            let now = ready!(meter.poll_turn(&mut waits, context))?;
+            let next = ready!(meter.time_from(now, || messages.poll_next_unpin(context))?);
+            waits.pause = None;
+            match &next {
+                Some(message) => meter.rows.fetch_add(message.rows() as u64, Relaxed),
+                None => meter.streams_ended.fetch_add(1, Relaxed),
+            };
+            Poll::Ready(next.map(Ok))
+        };
+        futures::stream::poll_fn(next).boxed()
+    }
+
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
@@ -77,31 +122,17 @@ impl Meter {
         let meter = self.clone();
         let mut rows = Some(rows);
         let mut pieces = Vec::new();
-        let mut pause = None;
-        let mut alarm = None;
+        let mut waits = Waits::default();
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
-                let now = Instant::now();
-                if slice_is_over(now) {
-                    context.waker().wake_by_ref();
-                    return Poll::Pending;
-                }
-                if meter.memory.check()? == QuerySpeed::Slow {
-                    ready!(pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
-                }
-                while let Some(end) = meter.sleep.end() {
-                    ready!(
-                        alarm.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(end.into()))).poll_unpin(context)
-                    );
-                    alarm = None;
-                }
+                let now = ready!(meter.poll_turn(&mut waits, context))?;
                 if let Some(piece) =
                     oversize::apply_to_next(&mut pieces, |piece| oversize::admit(piece).map(|()| piece.clone()))?
                 {
                     return Poll::Ready(Some(Ok(piece)));
                 }
                 let next = ready!(meter.time_from(now, || memory::refusable(|| input.poll_next_unpin(context)))?);
-                pause = None;
+                waits.pause = None;
                 match next {
                     Some(batch) if batch.rows() == 0 => {}
                     Some(batch) => {

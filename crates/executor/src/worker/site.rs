@@ -27,6 +27,8 @@ pub struct SiteContext {
     pub loading: HashSet<NodeId>,
     /// The motions whose readers gain nothing by seeing some rows early.
     pub unhurried_motions: HashSet<NodeId>,
+    /// The motions whose senders sort rows by partition as well as by receiver.
+    pub partitioned_motions: HashSet<NodeId>,
     pub streams: Streams,
     pub tasks: Spawner,
     pub memory: Account,

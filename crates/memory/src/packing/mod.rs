@@ -18,8 +18,8 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::is_worth_keeping;
 use model::{Layout, Result, SqlError, bits, strings};
 
-use self::narrow::{Distances, Form, Meaning, Narrow, Span};
-pub use self::narrow::{NarrowBatch, NarrowColumn};
+use self::narrow::{Distances, Form, Meaning, Narrow, Span, are_partition_ends};
+pub use self::narrow::{NarrowBatch, NarrowColumn, NarrowRun};
 use crate::make_room;
 
 /// A layout is written as its position here.
@@ -36,6 +36,8 @@ const MAX_ROWS: usize = 1 << 26;
 
 /// In place of a layout: keys, and then the strings that they stand for.
 const DICTIONARY: u8 = 0xfe;
+/// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
+const PARTITION_ENDS: u8 = 0xfd;
 
 /// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,6 +54,11 @@ pub fn pack(batch: &NarrowBatch, compression: Compression, out: &mut Vec<u8>) ->
         out.reserve(bytes);
         out.extend((batch.rows() as u32).to_le_bytes());
         out.extend((batch.columns.len() as u32).to_le_bytes());
+        if batch.partitions() > 0 {
+            out.push(PARTITION_ENDS);
+            out.extend((batch.partitions() as u32).to_le_bytes());
+            out.extend(batch.partition_ends.iter().flat_map(|end| end.to_le_bytes()));
+        }
         batch.columns.iter().try_for_each(|column| pack_column(column, batch.rows(), compression, out))
     })
 }
@@ -120,15 +127,23 @@ fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
     }
 }
 
-/// The batch may keep `bytes` alive, but those that it is widened to do not. A key that is out of range is found only then.
+/// The batch may keep `bytes` alive. Those that it is widened to do not, unless it is sorted by partition: such a batch
+/// is usually stored as it is, so its strings are not copied. A key that is out of range is found only by widening.
 pub fn unpack(bytes: &Buffer) -> Result<NarrowBatch> {
-    let mut input = Input { whole: bytes, rest: bytes };
+    let mut input = Input { whole: bytes, rest: bytes, shares_strings: false, shared_bytes: 0 };
     let rows = input.length()?;
     let columns = input.length()?;
     if rows > MAX_ROWS {
         return Err(malformed());
     }
-    crate::refusable(|| Ok(NarrowBatch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows)))
+    crate::refusable(|| {
+        let ends = input.partition_ends(rows)?;
+        input.shares_strings = ends.is_some();
+        let mut batch = NarrowBatch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows);
+        batch.partition_ends = ends.unwrap_or_default();
+        batch.unused_bytes = if input.shared_bytes > 0 { bytes.len() - input.shared_bytes } else { 0 };
+        Ok(batch)
+    })
 }
 
 trait Integer: ArrowNativeType + Ord + Into<i128> {
@@ -252,6 +267,10 @@ fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
 struct Input<'a> {
     whole: &'a Buffer,
     rest: &'a [u8],
+    /// Whether to leave the characters of flat columns where they are.
+    shares_strings: bool,
+    /// How many bytes of `whole` the columns use in place.
+    shared_bytes: usize,
 }
 
 impl<'a> Input<'a> {
@@ -262,7 +281,17 @@ impl<'a> Input<'a> {
     /// Takes bytes without copying them.
     fn share(&mut self, length: usize) -> Result<Buffer> {
         let start = self.whole.len() - self.rest.len();
-        self.take(length).map(|_| self.whole.slice_with_length(start, length))
+        self.take(length)?;
+        self.shared_bytes += length;
+        Ok(if length == 0 { Buffer::default() } else { self.whole.slice_with_length(start, length) })
+    }
+
+    fn partition_ends(&mut self, rows: usize) -> Result<Option<Vec<u32>>> {
+        let Some(rest) = self.rest.strip_prefix(&[PARTITION_ENDS]) else { return Ok(None) };
+        self.rest = rest;
+        let count = self.length()?;
+        let ends: Vec<_> = self.take(4 * count)?.as_chunks().0.iter().map(|&end| u32::from_le_bytes(end)).collect();
+        if are_partition_ends(&ends, rows) { Ok(Some(ends)) } else { Err(malformed()) }
     }
 
     fn fixed<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -280,7 +309,7 @@ impl<'a> Input<'a> {
         if code == DICTIONARY {
             let distances = self.distances::<u32>(rows)?;
             let entries = self.length()?.min(rows);
-            let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None)?);
+            let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None, false)?);
             return narrow(Meaning::Keys(values), nulls, distances);
         }
         let layout = *LAYOUTS.get(usize::from(code)).ok_or_else(malformed)?;
@@ -298,8 +327,8 @@ impl<'a> Input<'a> {
             Layout::F64 => Arc::new(Float64Array::new(self.verbatim(rows)?, nulls)),
             Layout::Numeric => Arc::new(Decimal256Array::new(self.compressed(rows)?, nulls)),
             Layout::Interval => Arc::new(IntervalMonthDayNanoArray::new(self.compressed(rows)?, nulls)),
-            Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls)?),
-            Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls)?),
+            Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls, self.shares_strings)?),
+            Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls, self.shares_strings)?),
         };
         Ok(array.into())
     }
@@ -347,12 +376,22 @@ impl<'a> Input<'a> {
         }
     }
 
-    fn strings<T>(&mut self, rows: usize, nulls: Option<NullBuffer>) -> Result<GenericByteArray<T>>
+    fn strings<T>(&mut self, rows: usize, nulls: Option<NullBuffer>, may_share: bool) -> Result<GenericByteArray<T>>
     where
         T: ByteArrayType<Offset = i32>,
     {
+        let shared_bytes = self.shared_bytes;
         let offsets = strings::offsets_of(&self.distances::<i32>(rows)?.widen(0..rows)).ok_or_else(malformed)?;
-        let bytes = self.compressed::<u8>(offsets[rows] as usize)?.into_inner();
+        // The lengths have been copied.
+        self.shared_bytes = shared_bytes;
+        let length = offsets[rows] as usize;
+        let bytes = match self.rest.strip_prefix(&(length as u32).to_le_bytes()) {
+            Some(uncompressed) if may_share => {
+                self.rest = uncompressed;
+                self.share(length)?
+            }
+            _ => self.compressed::<u8>(length)?.into_inner(),
+        };
         strings::from_parts(offsets, bytes, nulls).ok_or_else(malformed)
     }
 }
@@ -416,11 +455,10 @@ mod tests {
             let keys = (0..40).map(|row| row % words.len() as u32).collect();
             TextDictionary::new(keys, &DictionaryValues::new(&StringArray::from(words.to_vec()))).unwrap().into_array()
         };
-        let order = UInt32Array::from_iter_values(0..40);
         let dictionaries: [&[&str]; 5] = [&["a"], &["a", "bc"], &["a", "bc", "d"], &["a", "cb"], &["ab", "c"]];
         for choice in 0..125 {
             let arrays = [choice % 5, choice / 5 % 5, choice / 25].map(|which| text(dictionaries[which]));
-            let narrow = |array| NarrowBatch::new(vec![NarrowColumn::gather(array, &order).unwrap()], 40);
+            let narrow = |array| NarrowBatch::new(vec![NarrowColumn::of(array).unwrap()], 40);
             let batches = arrays.each_ref().map(narrow);
             let joined = NarrowBatch::join(&batches.each_ref().map(|batch| (batch, 0..40))).unwrap().widen().unwrap();
             let expected = model::batch::concat(&arrays.each_ref().map(|array| flatten(array).unwrap())).unwrap();
@@ -450,6 +488,7 @@ mod tests {
         fn runs_of_any_ranges_survive_narrowing_joining_and_packing(
             parts in prop::collection::vec((prop::collection::vec(any::<i128>(), 1..40), 0..128u32, any::<i128>(), 0..128u32), 1..5),
             is_tight: bool,
+            is_partitioned: bool,
         ) {
             let mut narrowed = Vec::new();
             let mut expected = Vec::new();
@@ -457,17 +496,21 @@ mod tests {
                 let bits: Vec<_> = bits.iter().map(|bits| (bits >> shift).wrapping_add(base >> base_shift)).collect();
                 let (batch, _) = packed(&bits, 0);
                 let order = UInt32Array::from_iter_values((0..batch.rows() as u32).rev());
-                let columns = batch.columns().iter().map(|column| NarrowColumn::gather(column, &order).unwrap());
+                let narrow = |column: &ArrayRef| NarrowColumn::of(column).unwrap_or_else(|| column.clone().into());
+                let columns = batch.columns().iter().map(|column| narrow(column).take(&order).unwrap());
                 let run = batch.rows() / 3..batch.rows();
                 expected.push(batch.take(&order).unwrap().slice(run.start, run.len()));
                 narrowed.push((NarrowBatch::new(columns.collect(), batch.rows()), run));
             }
             let runs: Vec<_> = narrowed.iter().map(|(batch, run)| (batch, run.clone())).collect();
             let joined = NarrowBatch::join(&runs).unwrap();
+            let ends = vec![0, joined.rows() as u32 / 2, joined.rows() as u32];
+            let joined = if is_partitioned { joined.partitioned(ends) } else { joined };
             let mut bytes = Vec::new();
             pack(&joined, if is_tight { Compression::Tight } else { Compression::None }, &mut bytes).unwrap();
             let expected = Batch::concat(&expected).unwrap();
-            for batch in [joined.widen().unwrap(), unpacked(&bytes).unwrap()] {
+            prop_assert_eq!(&unpack(&bytes.as_slice().into()).unwrap().partition_ends, &joined.partition_ends);
+            for batch in [joined.widen().unwrap(), NarrowBatch::widen_runs(&runs).unwrap(), unpacked(&bytes).unwrap()] {
                 prop_assert_eq!(batch.columns(), expected.columns());
             }
         }

@@ -1,7 +1,7 @@
 //! Rows in transit, with each integer held in as few whole bytes as its column's range needs.
 //!
 //! Rows that are being partitioned, sent or spilled are only copied, and most of their bytes are leading zeros. So they
-//! are narrowed once, as they are sorted by target, and widened once, a batch at a time, when an operator reads them.
+//! are narrowed once, as they enter a buffer, and widened once, a batch at a time, when an operator reads them.
 //! In between, a buffer holds two or three times as many, and packing and unpacking have no values to convert.
 //!
 //! Invariant: widening gives back exactly the values that were narrowed, including those beneath NULLs.
@@ -21,10 +21,17 @@ use super::{Integer, malformed};
 
 const RUNS_AHEAD: usize = 4;
 
+/// Some consecutive rows of a batch.
+pub type NarrowRun<'a> = (&'a NarrowBatch, Range<usize>);
+
 #[derive(Clone)]
 pub struct NarrowBatch {
     pub(super) columns: Vec<NarrowColumn>,
     rows: usize,
+    /// If the rows are sorted by partition, where each partition's rows end. Otherwise it is empty.
+    pub(super) partition_ends: Vec<u32>,
+    /// The bytes of a message that the columns keep alive without using them.
+    pub(super) unused_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -97,14 +104,41 @@ macro_rules! with_unsigned {
 }
 
 impl Distances {
-    fn gather<T: Integer>(values: &[T], range: (T, T), order: &[u32], meaning: &Meaning) -> Option<Self> {
-        let span = Span::of(range.0.into(), range.1.into(), meaning)?;
+    fn of<T: Integer>(values: &[T], (least, greatest): (T, T), meaning: &Meaning) -> Option<Self> {
+        let span = Span::of(least.into(), greatest.into(), meaning)?;
         let base = T::wrap(span.base);
         let bytes = match span.width {
             0 => Buffer::default(),
-            width => with_unsigned!(width, U => look_up(values, order, |value| value.distance(base) as U).into()),
+            width => with_unsigned!(width, U => {
+                values.iter().map(|value| value.distance(base) as U).collect::<Vec<_>>().into()
+            }),
         };
         Some(Self { span, bytes })
+    }
+
+    fn take(&self, positions: &[u32]) -> Self {
+        fn take<const WIDTH: usize>(bytes: &[u8], positions: &[u32]) -> Buffer {
+            look_up(bytes.as_chunks::<WIDTH>().0, positions, |distance| distance).into_flattened().into()
+        }
+        let bytes = match self.span.width {
+            0 => Buffer::default(),
+            1 => take::<1>(&self.bytes, positions),
+            2 => take::<2>(&self.bytes, positions),
+            4 => take::<4>(&self.bytes, positions),
+            _ => take::<8>(&self.bytes, positions),
+        };
+        Self { span: self.span, bytes }
+    }
+
+    fn widen_runs<T: Integer>(runs: &[(&Narrow, Range<usize>)], rows: usize) -> ScalarBuffer<T> {
+        runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
+        let mut values = Vec::with_capacity(rows);
+        for (position, (Narrow { distances, .. }, run)) in runs.iter().enumerate() {
+            runs.get(position + RUNS_AHEAD).into_iter().for_each(prefetch_run);
+            let base = T::wrap(distances.span.base);
+            distances.append(run.clone(), &mut values, |distance| base.plus(distance));
+        }
+        values.into()
     }
 
     fn join(runs: &[(&Narrow, Range<usize>)], rows: usize) -> Option<Self> {
@@ -163,43 +197,62 @@ impl From<ArrayRef> for NarrowColumn {
 }
 
 impl NarrowColumn {
-    /// The values at the positions in `order`, none of which is NULL. A dictionary stays one.
-    pub fn gather(array: &ArrayRef, order: &UInt32Array) -> Result<Self> {
-        fn integers<T: ArrowPrimitiveType<Native: Integer>>(
-            array: &ArrayRef,
-            order: &[u32],
-            meaning: &Meaning,
-        ) -> Option<Distances> {
+    /// Returns a narrow copy of an array, or `None` if it has no narrow form. A dictionary stays one.
+    pub fn of(array: &ArrayRef) -> Option<Self> {
+        fn integers<T: ArrowPrimitiveType<Native: Integer>>(array: &ArrayRef, meaning: &Meaning) -> Option<Distances> {
             let values = array.as_primitive::<T>().values();
-            Distances::gather(values, super::range_of(values), order, meaning)
+            Distances::of(values, super::range_of(values), meaning)
         }
-        debug_assert_eq!(order.null_count(), 0);
         let text = TextDictionary::of(array);
         let layout = Layout::of(array);
         let meaning = text.map_or(Meaning::Integers(layout), |text| Meaning::Keys(text.share_values()));
         let distances = match (layout, text) {
-            (_, Some(text)) => {
-                let range = (0, text.values().len() as u32 - 1);
-                Distances::gather(text.keys().values(), range, order.values(), &meaning)
+            (_, Some(text)) => Distances::of(text.keys().values(), (0, text.values().len() as u32 - 1), &meaning),
+            (Layout::I16, _) => integers::<Int16Type>(array, &meaning),
+            (Layout::I32, _) => integers::<Int32Type>(array, &meaning),
+            (Layout::I64, _) => integers::<Int64Type>(array, &meaning),
+            (Layout::I128, _) => {
+                let values = array.as_primitive::<Decimal128Type>().values();
+                Distances::of(values, range_of_wide(values), &meaning)
             }
-            (Layout::I16, _) => integers::<Int16Type>(array, order.values(), &meaning),
-            (Layout::I32, _) => integers::<Int32Type>(array, order.values(), &meaning),
-            (Layout::I64, _) => integers::<Int64Type>(array, order.values(), &meaning),
-            (Layout::I128, _) => integers::<Decimal128Type>(array, order.values(), &meaning),
             _ => None,
-        };
-        Ok(Self(match distances {
-            Some(distances) => Form::Narrow(Narrow { meaning, nulls: take_nulls(array.nulls(), order), distances }),
-            None => Form::Array(copying::take(array, order)?),
+        }?;
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        Some(Self(Form::Narrow(Narrow { meaning, nulls, distances })))
+    }
+
+    /// The values at these positions, none of which is NULL.
+    pub fn take(&self, positions: &UInt32Array) -> Result<Self> {
+        debug_assert_eq!(positions.null_count(), 0);
+        Ok(Self(match &self.0 {
+            Form::Array(array) => Form::Array(copying::take(array, positions)?),
+            Form::Narrow(Narrow { meaning, nulls, distances }) => Form::Narrow(Narrow {
+                meaning: meaning.clone(),
+                nulls: take_nulls(nulls.as_ref(), positions),
+                distances: distances.take(positions.values()),
+            }),
         }))
     }
 
-    fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<Self> {
-        let narrow = runs.iter().map(|(column, run)| match &column.0 {
-            Form::Narrow(narrow) => Some((narrow, run.clone())),
-            Form::Array(_) => None,
-        });
-        if let Some(joined) = narrow.collect::<Option<Vec<_>>>().and_then(|runs| Narrow::join(&runs, rows)) {
+    /// The same as [`Self::join`] and then [`Self::widen`], but it copies integers only once.
+    fn widen_runs(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<ArrayRef> {
+        let narrow = narrow_runs(runs);
+        let Some(runs @ [(Narrow { meaning: Meaning::Integers(layout), .. }, _), ..]) = narrow.as_deref() else {
+            return Self::join(runs, rows)?.widen(0..rows);
+        };
+        let nulls = Narrow::join_nulls(runs, rows);
+        Ok(match layout {
+            Layout::I16 => Arc::new(Int16Array::new(Distances::widen_runs(runs, rows), nulls)),
+            Layout::I32 => Arc::new(Int32Array::new(Distances::widen_runs(runs, rows), nulls)),
+            Layout::I64 => Arc::new(Int64Array::new(Distances::widen_runs(runs, rows), nulls)),
+            Layout::I128 => Arc::new(Decimal128Array::new(Distances::widen_runs(runs, rows), nulls)),
+            layout => unreachable!("{layout:?} is never narrowed"),
+        })
+    }
+
+    /// Copies one or more runs of values, `rows` in all, end to end.
+    pub fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<Self> {
+        if let Some(joined) = narrow_runs(runs).and_then(|runs| Narrow::join(&runs, rows)) {
             return Ok(Self(Form::Narrow(joined)));
         }
         let arrays = runs.iter().map(|(column, run)| match &column.0 {
@@ -233,6 +286,13 @@ impl NarrowColumn {
         })
     }
 
+    /// The offsets of flat text or bytes.
+    fn offsets(&self) -> Option<&[i32]> {
+        let Form::Array(array) = &self.0 else { return None };
+        let text = array.as_string_opt::<i32>().map(StringArray::value_offsets);
+        text.or_else(|| array.as_binary_opt::<i32>().map(BinaryArray::value_offsets))
+    }
+
     /// The bytes of one value once it is widened. Text counts only as its key or its offset.
     fn fixed_width(&self) -> usize {
         match &self.0 {
@@ -243,7 +303,35 @@ impl NarrowColumn {
     }
 }
 
+/// Returns `None` unless all of the runs are narrow.
+fn narrow_runs<'a>(runs: &[(&'a NarrowColumn, Range<usize>)]) -> Option<Vec<(&'a Narrow, Range<usize>)>> {
+    let mut narrow = Vec::with_capacity(runs.len());
+    for (column, run) in runs {
+        let Form::Narrow(column) = &column.0 else { return None };
+        narrow.push((column, run.clone()));
+    }
+    Some(narrow)
+}
+
+/// The least and the greatest. Vector registers can compare only the low halves, which are nearly always enough.
+fn range_of_wide(values: &[i128]) -> (i128, i128) {
+    let mut least = i64::MAX;
+    let mut greatest = i64::MIN;
+    let mut lost_bits = 0;
+    for &value in values {
+        let low = value as i64;
+        least = least.min(low);
+        greatest = greatest.max(low);
+        lost_bits |= (value >> 64) as i64 ^ low >> 63;
+    }
+    if lost_bits == 0 && least <= greatest { (least.into(), greatest.into()) } else { super::range_of(values) }
+}
+
 impl Narrow {
+    fn join_nulls(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<NullBuffer> {
+        copying::join_nulls(runs.iter().map(|(column, run)| (column.nulls.as_ref(), run.clone())), rows)
+    }
+
     fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<Self> {
         let mut meaning = &runs[0].0.meaning;
         for neighbours in runs.windows(2) {
@@ -258,8 +346,7 @@ impl Narrow {
             meaning = begins_with(values, longest).then_some(&neighbours[1].0.meaning)?;
         }
         let distances = Distances::join(runs, rows)?;
-        let nulls = copying::join_nulls(runs.iter().map(|(column, run)| (column.nulls.as_ref(), run.clone())), rows);
-        Some(Narrow { meaning: meaning.clone(), nulls, distances })
+        Some(Narrow { meaning: meaning.clone(), nulls: Self::join_nulls(runs, rows), distances })
     }
 }
 
@@ -272,32 +359,99 @@ fn begins_with(values: &DictionaryValues, start: &DictionaryValues) -> bool {
         && values.value_data()[bytes.clone()] == start.value_data()[bytes]
 }
 
+pub(super) fn are_partition_ends(ends: &[u32], rows: usize) -> bool {
+    ends.is_sorted() && ends.last().is_some_and(|&last| last as usize == rows)
+}
+
 impl From<Batch> for NarrowBatch {
     /// Leaves the columns as they are.
     fn from(batch: Batch) -> Self {
         let rows = batch.rows();
-        Self { columns: batch.into_columns().into_iter().map(NarrowColumn::from).collect(), rows }
+        Self::new(batch.into_columns().into_iter().map(NarrowColumn::from).collect(), rows)
     }
 }
 
 impl NarrowBatch {
     /// Each column must have `rows` values.
     pub fn new(columns: Vec<NarrowColumn>, rows: usize) -> Self {
-        Self { columns, rows }
+        Self { columns, rows, partition_ends: Vec::new(), unused_bytes: 0 }
     }
 
     pub fn rows(&self) -> usize {
         self.rows
     }
 
+    pub fn into_columns(self) -> Vec<NarrowColumn> {
+        self.columns
+    }
+
+    /// Records that the rows are sorted by partition. `ends` says where each partition's rows end.
+    #[must_use]
+    pub fn partitioned(self, ends: Vec<u32>) -> Self {
+        assert!(are_partition_ends(&ends, self.rows), "every row must be in exactly one partition");
+        Self { partition_ends: ends, ..self }
+    }
+
+    /// The number of partitions by which the rows are sorted, or 0 if they are not.
+    pub fn partitions(&self) -> usize {
+        self.partition_ends.len()
+    }
+
+    /// The rows of one of its [`Self::partitions`].
+    pub fn rows_of(&self, partition: usize) -> Range<usize> {
+        let start = partition.checked_sub(1).map_or(0, |previous| self.partition_ends[previous]);
+        start as usize..self.partition_ends[partition] as usize
+    }
+
+    /// The columns at these positions, with the rows in the same partitions.
+    #[must_use]
+    pub fn project(&self, positions: &[usize]) -> Self {
+        let columns = positions.iter().map(|&position| self.columns[position].clone()).collect();
+        let mut projected = Self { columns, partition_ends: self.partition_ends.clone(), ..*self };
+        projected.unused_bytes += self.held_bytes().saturating_sub(projected.held_bytes());
+        projected
+    }
+
+    /// Replaces each dictionary by what `recode` returns for it and its position, which must be the same text.
+    pub fn recode(&mut self, mut recode: impl FnMut(usize, &TextDictionary) -> Option<TextDictionary>) -> Result<()> {
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            if !matches!(column.0, Form::Narrow(Narrow { meaning: Meaning::Keys(_), .. })) {
+                continue;
+            }
+            let array = column.widen(0..self.rows)?;
+            let recoded = TextDictionary::of(&array).and_then(|text| recode(position, text));
+            if let Some(recoded) = recoded.and_then(|text| NarrowColumn::of(&text.into_array())) {
+                *column = recoded;
+                // The old keys, of up to two bytes, may be part of a message that other columns keep alive.
+                self.unused_bytes += if self.unused_bytes > 0 { 2 * self.rows } else { 0 };
+            }
+        }
+        Ok(())
+    }
+
     /// Copies one or more runs of rows, end to end.
-    pub fn join(runs: &[(&Self, Range<usize>)]) -> Result<Self> {
+    pub fn join(runs: &[NarrowRun]) -> Result<Self> {
+        let (columns, rows) = Self::by_column(runs, NarrowColumn::join)?;
+        Ok(Self::new(columns, rows))
+    }
+
+    /// Widens one or more runs of rows into one batch, which owns its buffers.
+    pub fn widen_runs(runs: &[NarrowRun]) -> Result<Batch> {
+        let (columns, rows) = crate::refusable(|| Self::by_column(runs, NarrowColumn::widen_runs))?;
+        Ok(Batch::new(columns, rows))
+    }
+
+    /// Returns what `join` makes of the runs of each column, and the number of rows.
+    fn by_column<T>(
+        runs: &[NarrowRun],
+        join: impl Fn(&[(&NarrowColumn, Range<usize>)], usize) -> Result<T>,
+    ) -> Result<(Vec<T>, usize)> {
         let rows = runs.iter().map(|(_, run)| run.len()).sum();
         let column = |position: usize| {
             let runs: Vec<_> = runs.iter().map(|(batch, run)| (&batch.columns[position], run.clone())).collect();
-            NarrowColumn::join(&runs, rows)
+            join(&runs, rows)
         };
-        Ok(Self { columns: (0..runs[0].0.columns.len()).map(column).collect::<Result<_>>()?, rows })
+        Ok(((0..runs[0].0.columns.len()).map(column).collect::<Result<_>>()?, rows))
     }
 
     pub fn widen(&self) -> Result<Batch> {
@@ -323,12 +477,12 @@ impl NarrowBatch {
 
     /// The bytes of the characters in some rows, not counting dictionaries.
     pub fn string_bytes(&self, run: Range<usize>) -> usize {
-        let offsets = self.columns.iter().filter_map(|column| {
-            let Form::Array(array) = &column.0 else { return None };
-            let text = array.as_string_opt::<i32>().map(StringArray::value_offsets);
-            text.or_else(|| array.as_binary_opt::<i32>().map(BinaryArray::value_offsets))
-        });
-        offsets.map(|offsets| (offsets[run.end] - offsets[run.start]) as usize).sum()
+        self.string_offsets().map(|offsets| (offsets[run.end] - offsets[run.start]) as usize).sum()
+    }
+
+    /// The offsets of each column of flat text or bytes.
+    pub fn string_offsets(&self) -> impl Iterator<Item = &[i32]> {
+        self.columns.iter().filter_map(NarrowColumn::offsets)
     }
 
     /// About the bytes that these rows would take as a flat batch. A key counts as its dictionary's mean string.
@@ -349,7 +503,8 @@ impl NarrowBatch {
             Form::Array(array) => TextDictionary::of(array).map_or_else(|| flat_bytes(array), |text| 4 * text.rows()),
             Form::Narrow(narrow) => narrow.distances.bytes.len() + narrow.nulls.as_ref().map_or(0, |_| self.rows / 8),
         };
-        self.columns.iter().map(bytes).sum::<usize>() + 192 * (1 + self.columns.len())
+        let headers = 192 * (1 + self.columns.len()) + size_of_val(self.partition_ends.as_slice());
+        self.columns.iter().map(bytes).sum::<usize>() + headers + self.unused_bytes
     }
 
     /// The memory of the dictionaries' values, which other batches may share.

@@ -40,39 +40,27 @@ pub struct ByBuckets {
 }
 
 impl ByBuckets {
-    /// The node must have keys.
-    pub fn new(node: &Node, setup: &Setup) -> Result<Self> {
+    /// The node must have keys. `given` are buckets that divide its input by some of them.
+    pub fn new(node: &Node, setup: &Setup, given: Option<Arc<Buckets>>) -> Result<Self> {
         let (keys, aggregates) = parts(node)?;
         let keys = positions(keys, &node.inputs[0].column_ids())?;
         let sorted = Arc::new(SortedAggregation::new(node, setup)?);
         let may_hash = aggregates.iter().all(|(_, aggregate)| can_hash(aggregate))
             && setup.context.rules.try_fire(Rule::HashDistinctAggregation);
         let hashed = may_hash.then(|| Aggregation::new(node, setup).map(Arc::new)).transpose()?;
-        let buckets = Buckets::new(keys.clone(), 0, &setup.memory);
+        let buckets = given.unwrap_or_else(|| Buckets::new(keys.clone(), 0, &setup.memory));
         Ok(Self { sorted, hashed, keys, buckets, setup: setup.clone() })
     }
 }
 
 impl Breaker for ByBuckets {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
-        Ok(Box::new(BucketWriter(self.buckets.distributor())))
+        Ok(Box::new(self.buckets.distributor()))
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
         let levels = vec![self.buckets.clone()];
         Ok(Box::new(BucketReader { shared: self, levels, bucket: None, output: VecDeque::new(), drained: None }))
-    }
-}
-
-struct BucketWriter(Distributor);
-
-impl Writer for BucketWriter {
-    fn push(&mut self, batch: Batch) -> Result<()> {
-        self.0.push(&batch)
-    }
-
-    fn finish(self: Box<Self>) -> Result<()> {
-        self.0.finish()
     }
 }
 
@@ -154,8 +142,8 @@ impl BucketReader {
                 if table.push(batch)? { Bucket::Hashing(rows, table) } else { self.start_again(rows, *table)? }
             }
             Bucket::Dividing(mut rows, mut distributor) => {
-                let Some(batch) = rows.next()? else { return distributor.finish().map(|()| None) };
-                distributor.push(&batch)?;
+                let Some(batch) = rows.next()? else { return Distributor::finish(*distributor).map(|()| None) };
+                Distributor::push(&mut distributor, &batch)?;
                 Bucket::Dividing(rows, distributor)
             }
             Bucket::Sorting(mut rows, mut sorters) => match rows.next()? {

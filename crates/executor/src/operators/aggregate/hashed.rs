@@ -21,8 +21,8 @@ use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
 pub const DEEPEST_LEVEL: u32 = 8;
 
-/// What a part's table may hold even if it is lent nothing. Each part that overflowed would make a file for each bucket.
-const LEAST_PART_BYTES: usize = 2 << 20;
+/// What the table of a scan's part may hold even if it is lent nothing. Parts are many, and each that overflows is spilled.
+pub const LEAST_PART_BYTES: usize = 2 << 20;
 
 pub struct Hashed {
     aggregation: Arc<Aggregation>,
@@ -184,10 +184,11 @@ pub struct HashedParts {
 }
 
 impl HashedParts {
-    pub fn new(hashed: Hashed) -> Result<Self> {
-        let table = Table::new(&hashed.aggregation.spec, &hashed.setup)?.sure_of(LEAST_PART_BYTES);
+    /// A part's table may hold `floor` bytes even if it is lent nothing.
+    pub fn new(hashed: Arc<Hashed>, floor: usize) -> Result<Self> {
+        let table = Table::new(&hashed.aggregation.spec, &hashed.setup)?.sure_of(floor);
         let part = Combining { level: 0, table, overflow: None };
-        Ok(Self { part, reader: HashedReader::new(Vec::new(), Arc::new(hashed)) })
+        Ok(Self { part, reader: HashedReader::new(Vec::new(), hashed) })
     }
 }
 

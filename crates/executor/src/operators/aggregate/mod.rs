@@ -39,7 +39,7 @@ pub(crate) use self::accumulator::{Accumulators, GroupIds, counted_rows};
 use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;
-use self::hashed::{Hashed, HashedParts};
+use self::hashed::{Hashed, HashedParts, LEAST_PART_BYTES};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
@@ -47,7 +47,8 @@ use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{AggregateSpec, Call, LEAST_TABLE_BYTES};
 use crate::operator::{Breaker, InParts, Setup, Transform};
-use crate::rowset::buckets::LEAST_GATHERED;
+use crate::operators::by_parts::by_parts;
+use crate::rowset::buckets::{Buckets, LEAST_GATHERED};
 use crate::rowset::projection::Projection;
 
 /// One worker's partial aggregation.
@@ -72,15 +73,35 @@ pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
         && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64
         && rules.try_fire(Rule::PartitionedSortAggregation)
     {
-        Ok(Arc::new(ByBuckets::new(node, setup)?))
+        Ok(Arc::new(ByBuckets::new(node, setup, None)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }
 }
 
+/// Whether so many rows, which a complete aggregation makes into so many groups on one site, would all go to its buckets.
+pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64) -> bool {
+    if are_folds(aggregates) {
+        !partial::would_hold(rows as usize, groups as usize)
+    } else {
+        groups >= by_buckets::LEAST_GROUPS
+    }
+}
+
+/// A complete aggregation whose input goes straight into `buckets`, which divide it by some of the keys.
+pub fn of_buckets(node: &Node, setup: &Setup, buckets: Arc<Buckets>) -> Result<Arc<dyn Breaker>> {
+    if !are_folds(parts(node)?.1) {
+        setup.context.rules.record(Rule::PartitionedSortAggregation);
+        return Ok(Arc::new(ByBuckets::new(node, setup, Some(buckets))?));
+    }
+    let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
+    Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), LEAST_TABLE_BYTES)?))))
+}
+
 /// One worker's complete aggregation. It must have keys, and aggregates that [are folds](are_folds).
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
-    Ok(Box::new(HashedParts::new(Hashed::new(Aggregation::new(node, setup)?, setup)?)?))
+    let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
+    Ok(Box::new(HashedParts::new(hashed, LEAST_PART_BYTES)?))
 }
 
 pub fn are_folds(aggregates: &Aggregates) -> bool {

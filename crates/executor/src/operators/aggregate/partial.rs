@@ -28,6 +28,15 @@ const LEAST_ROWS_PER_UNCACHED_GROUP: usize = 128;
 const LEAST_BYPASS_FACTOR: usize = 16;
 const MOST_BYPASS_FACTOR: usize = 128;
 
+fn most_groups_before_buckets(rows: usize) -> usize {
+    (rows / LEAST_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MOST_GROUPS)
+}
+
+/// Whether a table in front of the buckets would grow to hold all of these groups.
+pub fn would_hold(rows: usize, groups: usize) -> bool {
+    groups <= most_groups_before_buckets(rows)
+}
+
 /// Where the groups of a partial aggregation go, which decides what it saves by removing a row.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Destination {
@@ -113,7 +122,7 @@ impl Partial {
         let rows = self.rows_in_table + rows_to_come;
         let most = match self.destination {
             Destination::Downstream => MOST_GROUPS,
-            Destination::Buckets => (rows / LEAST_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MOST_GROUPS),
+            Destination::Buckets => most_groups_before_buckets(rows),
         };
         (rows / LEAST_ROWS_PER_GROUP).min(self.table.groups_that_would_fit(self.sharers)).min(most)
     }

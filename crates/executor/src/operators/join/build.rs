@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use memory::packing::NarrowBatch;
 use memory::{Account, Reservation};
 use model::{Batch, Result, Rule};
 use parking_lot::Mutex;
@@ -23,15 +24,23 @@ use super::table::{BuildRows, Table};
 use super::{Built, Spilled, keys};
 use crate::job::Tuning;
 use crate::operator::{Setup, Writer};
+use crate::rowset::placement::PARTITIONS;
 use crate::rowset::spool::compact;
 
 const FIRST_THINNING: usize = 1 << 16;
-/// In a larger hash table, a look-up costs more than partitioning a narrow row does.
-const LARGEST_UNPARTITIONED_BYTES: usize = 8 << 20;
-/// A row is narrow if it takes no more than this in a table, of which the index is about half.
-const NARROW_ROW_BYTES: usize = 56;
+const UNSORTED_LIMITS: CacheLimits = CacheLimits { table_bytes: 8 << 20, row_bytes: 56 };
+/// Partitioning costs less if a motion has sorted the rows already.
+const SORTED_LIMITS: CacheLimits = CacheLimits { table_bytes: 3 << 20, row_bytes: 128 };
 /// With this many probe rows for each build row, partitioning them all is a last resort.
-const MANY_PROBES: f64 = 8.0;
+pub const MANY_PROBES: f64 = 8.0;
+
+/// When a hash table is partitioned for the sake of the cache, although there is memory for it.
+struct CacheLimits {
+    /// In a larger table, a look-up costs more than partitioning a narrow row does.
+    table_bytes: usize,
+    /// A row is narrow if it takes no more than this in a table, with its 32 bytes of index.
+    row_bytes: usize,
+}
 
 pub struct Builder {
     spec: Arc<JoinSpec>,
@@ -59,10 +68,10 @@ struct Collected {
 }
 
 impl Builder {
-    /// `sites` is how many run the join.
-    pub fn new(node: &Node, setup: &Setup, sites: usize, tuning: &Tuning) -> Result<Self> {
+    /// `sites` is how many run the join. `placement_keys` are those of its keys by which a motion sorts either side.
+    pub fn new(node: &Node, setup: &Setup, sites: usize, placement_keys: &[usize], tuning: &Tuning) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
-        let spec = JoinSpec::new(node, join, &setup.context)?;
+        let spec = JoinSpec::new(node, join, placement_keys, &setup.context)?;
         let is_key_set = spec.needs_only_keys()
             && spec.nulls_equal == [false]
             && spec.build.key_layouts().all(keys::is_integer)
@@ -149,6 +158,11 @@ impl Collected {
         if splitter.is_full() { self.flush(spec) } else { Ok(()) }
     }
 
+    /// The splitter, once no partition is resident. That never changes back.
+    fn splitter_of_all(&mut self) -> Option<&mut Splitter> {
+        self.splitter.as_mut().filter(|_| self.resident == 0)
+    }
+
     fn flush(&mut self, spec: &JoinSpec) -> Result<()> {
         if let Some(splitter) = &mut self.splitter {
             splitter.flush(self.resident)?.into_iter().for_each(|batch| self.rows.push(spec, batch));
@@ -161,14 +175,16 @@ impl Collected {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
         let may_partition = self.may_partition && spec.rules.is_enabled(Rule::PartitionedHashJoin);
+        let limits = if spec.build.placement.is_empty() { UNSORTED_LIMITS } else { SORTED_LIMITS };
         must_yield |= may_partition
-            && self.held.size() > LARGEST_UNPARTITIONED_BYTES
-            && self.rows.table_bytes(spec) <= NARROW_ROW_BYTES * self.rows.rows()
+            && self.held.size() > limits.table_bytes
+            && self.rows.table_bytes(spec) <= limits.row_bytes * self.rows.rows()
             && self.rows.needs_hashing(spec);
         while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(spec, &mut self.held)) {
             if self.splitter.is_none() {
                 let growth = (self.expected_rows / self.rows.rows()).max(2);
-                self.resident = fan_out(self.rows.table_bytes(spec).saturating_mul(growth));
+                let table_bytes = self.rows.table_bytes(spec).saturating_mul(growth);
+                self.resident = if spec.build.placement.is_empty() { fan_out(table_bytes) } else { PARTITIONS };
                 self.splitter = Some(Splitter::new(Partitions::new(self.resident, 0, memory), memory)?);
             }
             let is_all = spec.nulls_equal.is_empty() || may_partition && spec.rules.try_fire(Rule::PartitionedHashJoin);
@@ -193,6 +209,13 @@ struct BuildWriter {
     filters: Vec<FilterWriter>,
 }
 
+impl BuildWriter {
+    fn add_to_filters(&mut self, arranged: &Batch) -> Result<()> {
+        let mut filters = self.gatherers.iter().zip(&mut self.filters);
+        filters.try_for_each(|(gatherer, filter)| filter.insert(&gatherer.values(arranged)))
+    }
+}
+
 impl Writer for BuildWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let mut pending = vec![batch];
@@ -209,12 +232,24 @@ impl Writer for BuildWriter {
                 continue;
             }
             let batch = compact(&arranged)?;
-            for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
-                filter.insert(&gatherer.values(&batch))?;
-            }
+            self.add_to_filters(&batch)?;
             self.collected.lock().push(&self.spec, &self.memory, batch)?;
         }
         Ok(())
+    }
+
+    fn push_message(&mut self, message: NarrowBatch) -> Result<()> {
+        let is_all_split = self.collected.lock().splitter_of_all().is_some();
+        let Some(arranged) = is_all_split.then(|| self.spec.build.arrange_message(&message)).flatten() else {
+            return message.into_batches().try_for_each(|batch| self.push(batch?));
+        };
+        if !self.filters.is_empty() {
+            arranged.clone().into_batches().try_for_each(|batch| self.add_to_filters(&batch?))?;
+        }
+        let collected = &mut *self.collected.lock();
+        let splitter = collected.splitter_of_all().expect("no partition becomes resident again");
+        splitter.push_message(&self.spec.build, arranged);
+        splitter.flush_if_full()
     }
 
     fn finish(self: Box<Self>) -> Result<()> {

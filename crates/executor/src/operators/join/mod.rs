@@ -38,7 +38,7 @@ use model::{Batch, Result};
 
 pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
-pub use self::build::Builder;
+pub use self::build::{Builder, MANY_PROBES};
 pub use self::filters::{FilterCollector, ReadyFilter};
 use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
@@ -46,7 +46,7 @@ use self::probe::Prober;
 use self::spec::JoinSpec;
 use self::spill::PartitionedJoin;
 use self::table::Table;
-use crate::stream::{self, Output, Rows};
+use crate::stream::{self, Messages, Output, Rows};
 
 /// What a join needs in order to finish by spilling: a buffer to partition through, and a chunk of its build side.
 pub const MINIMUM_BYTES: usize = partitions::BUFFER_BYTES + spill::CHUNK_BYTES;
@@ -73,18 +73,33 @@ impl Built {
         self.spilled.is_none() && !self.spec.tracks_build_rows()
     }
 
+    /// Whether the whole probe side will be stored in partitions before any of it is joined.
+    pub fn stores_probe_side(&self) -> bool {
+        self.spilled.as_ref().is_some_and(|spilled| spilled.resident == 0)
+    }
+
     /// Whether the probe side need not even be read.
     pub fn outputs_nothing(&self) -> bool {
         self.table.is_empty() && self.spilled.is_none() && !self.spec.outputs_unmatched_probe_rows()
     }
 }
 
-pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
+/// One worker's part of the probe side.
+pub enum ProbeInput {
+    Rows(Rows),
+    /// Only for a join that [`Built::stores_probe_side`].
+    Messages(Messages),
+}
+
+pub fn probe(built: Arc<Built>, input: Vec<ProbeInput>) -> Vec<Rows> {
     let tickets = barrier::tickets(input.len());
-    let worker = |(number, (rows, mut ticket)): (usize, (Rows, Ticket))| {
+    let worker = |(number, (input, mut ticket)): (usize, (ProbeInput, Ticket))| {
         let built = built.clone();
         stream::generate(move |output| async move {
-            probe_resident(&built, rows, &output).await?;
+            match input {
+                ProbeInput::Rows(rows) => probe_resident(&built, rows, &output).await?,
+                ProbeInput::Messages(messages) => store_messages(&built, messages).await?,
+            }
             let is_last = ticket.arrive();
             if is_last {
                 probe::emit_build_rows(&built.spec, &built.table, &output).await?;
@@ -130,6 +145,27 @@ async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Resul
             return Ok(());
         }
     }
+}
+
+async fn store_messages(built: &Built, mut messages: Messages) -> Result<()> {
+    let spilled = built.spilled.as_ref().filter(|_| built.stores_probe_side()).expect("no partition is resident");
+    let side = &built.spec.probe;
+    let mut splitter = Splitter::new(spilled.partitions.probe.clone(), &built.memory)?;
+    while let Some(message) = messages.try_next().await? {
+        if let Some(arranged) = side.arrange_message(&message) {
+            splitter.push_message(side, arranged);
+            splitter.flush_if_full()?;
+            continue;
+        }
+        for batch in message.into_batches() {
+            let mut pending = vec![batch?];
+            while let Some(arranged) = side.arrange_next(&mut pending)? {
+                splitter.push(side, &arranged, 0)?;
+                splitter.flush_if_full()?;
+            }
+        }
+    }
+    splitter.flush(0).map(drop)
 }
 
 async fn next_arranged(built: &Built, rows: &mut Rows, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {

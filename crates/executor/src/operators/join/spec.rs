@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use memory::packing::NarrowBatch;
 use model::batch::comparable;
-use model::{Batch, Layout, Result, Rule, Rules};
+use model::{Batch, Layout, Result, Rule, Rules, Type};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
@@ -13,6 +14,7 @@ use super::disjunction::Disjunction;
 use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, BatchSizeCheck};
+use crate::rowset::placement::PARTITIONS;
 
 pub struct JoinSpec {
     pub kind: JoinKind,
@@ -56,10 +58,16 @@ pub struct Side {
     /// Positions in an arranged batch.
     pub keys: Vec<usize>,
     pub layouts: Vec<Layout>,
+    /// The keys by whose distribution hash a motion has sorted either side, if it has: their positions in an arranged
+    /// batch, and their types.
+    pub placement: Vec<(usize, Type)>,
+    /// Where each column of an arranged batch is in the input, unless some key is computed.
+    input_positions: Option<Vec<usize>>,
 }
 
 impl JoinSpec {
-    pub fn new(node: &Node, join: &Join, context: &Context) -> Result<Self> {
+    /// `placement_keys` are those of the join's keys by which a motion has sorted either side, in the motion's order.
+    pub fn new(node: &Node, join: &Join, placement_keys: &[usize], context: &Context) -> Result<Self> {
         let residual_columns: Vec<ColumnId> = join.residual.iter().flat_map(Expr::columns).collect();
         let needed = |input: &Node| -> Vec<Column> {
             let is_needed = |id| residual_columns.contains(&id) || node.columns.iter().any(|column| column.id == id);
@@ -85,7 +93,9 @@ impl JoinSpec {
         // These two keep track of whole groups instead.
         let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
         let banded = banded.filter(|_| disjunction.is_none() && context.rules.is_enabled(Rule::BandJoin));
-        let build_side = Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?;
+        let build_keys: Vec<_> = join.keys.iter().map(|key| &key.build).collect();
+        let probe_keys: Vec<_> = join.keys.iter().map(|key| &key.probe).collect();
+        let build_side = Side::new(&node.inputs[1], &build, &build_keys, placement_keys, context)?;
         Ok(Self {
             is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
@@ -96,7 +106,7 @@ impl JoinSpec {
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
-            probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
+            probe: Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?,
             build: build_side,
             nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
             residual: join.residual.as_ref().map(compile).transpose()?,
@@ -137,10 +147,11 @@ impl JoinSpec {
 }
 
 impl Side {
-    fn new<'a>(
+    fn new(
         input: &Node,
         payload: &[Column],
-        keys: impl Iterator<Item = &'a Expr>,
+        keys: &[&Expr],
+        placement_keys: &[usize],
         context: &Context,
     ) -> Result<Self> {
         let available = input.column_ids();
@@ -149,15 +160,21 @@ impl Side {
             other_keys: Vec::new(),
             keys: Vec::new(),
             layouts: payload.iter().map(|column| column.ty.layout()).collect(),
+            placement: Vec::new(),
+            input_positions: None,
         };
+        let mut input_positions: Vec<_> = side.payload.iter().copied().map(Some).collect();
         for key in keys {
             let held = key.as_column().and_then(|key| payload.iter().position(|column| column.id == key.id));
             side.keys.push(held.unwrap_or(side.layouts.len()));
             if held.is_none() {
                 side.other_keys.push(Evaluator::new(key, &available, context)?);
                 side.layouts.push(key.ty().layout());
+                input_positions.push(key.as_column().and_then(|key| available.iter().position(|id| *id == key.id)));
             }
         }
+        side.placement = placement_keys.iter().map(|&key| (side.keys[key], keys[key].ty())).collect();
+        side.input_positions = input_positions.into_iter().collect();
         Ok(side)
     }
 
@@ -177,6 +194,12 @@ impl Side {
             let columns = payload.chain(self.other_keys.iter().map(|key| size_check.add(key.evaluate(input)?)));
             Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
         })
+    }
+
+    /// Arranges a message of a partitioned motion without opening it, if it is sorted and no key has to be computed.
+    pub fn arrange_message(&self, message: &NarrowBatch) -> Option<NarrowBatch> {
+        let positions = self.input_positions.as_ref().filter(|_| message.partitions() == PARTITIONS)?;
+        Some(message.project(positions))
     }
 
     /// The keys of an arranged batch, ready to be hashed and equated.

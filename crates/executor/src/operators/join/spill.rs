@@ -9,16 +9,17 @@
 
 use std::iter::Peekable;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{AsArray, BooleanArray};
 use memory::{Account, Reservation, SpillFile, SpillWriter};
 use model::{Batch, Result};
+use parking_lot::Mutex;
 
-use super::partitions::{PartitionRows, Partitions, Splitter, fan_out};
+use super::partitions::{Partitions, Splitter, fan_out};
 use super::probe::{Prober, emit_build_rows};
 use super::spec::JoinSpec;
 use super::table::BuildRows;
+use crate::rowset::partition_store::PartitionRows;
 use crate::rowset::spool::compact;
 use crate::stream::Output;
 
@@ -31,7 +32,8 @@ const TABLE_BYTES_PER_FLAT_BYTE: usize = 3;
 pub struct PartitionedJoin {
     pub build: Arc<Partitions>,
     pub probe: Arc<Partitions>,
-    next: AtomicUsize,
+    /// The first partition that no worker has taken.
+    next: Mutex<usize>,
     /// The size of the partition that was split into these.
     parent_bytes: u64,
 }
@@ -47,16 +49,17 @@ impl PartitionedJoin {
     /// The probe side is empty at first.
     pub fn new(build: Arc<Partitions>, memory: &Account) -> Self {
         let probe = Partitions::new(build.count(), build.depth, memory);
-        Self { build, probe, next: AtomicUsize::new(0), parent_bytes: u64::MAX }
+        Self { build, probe, next: Mutex::new(0), parent_bytes: u64::MAX }
     }
 
     fn claim(&self) -> Result<Option<Partition>> {
-        let number = self.next.fetch_add(1, Relaxed);
-        if number >= self.build.count() {
+        let mut next = self.next.lock();
+        if *next == self.build.count() {
             return Ok(None);
         }
-        let build = self.build.take(number)?;
-        let probe = self.probe.take(number)?;
+        let build = self.build.store.take(*next)?;
+        let probe = self.probe.store.take(*next)?;
+        *next += 1;
         Ok(Some(Partition { build, probe, depth: self.build.depth + 1, parent_bytes: self.parent_bytes }))
     }
 
@@ -175,9 +178,7 @@ impl Joiner<'_> {
             let mut splitter = Splitter::new(to.clone(), self.memory)?;
             for batch in from.batches() {
                 splitter.push(side, &batch?, 0)?;
-                if splitter.is_full() {
-                    splitter.flush(0)?;
-                }
+                splitter.flush_if_full()?;
                 self.output.still_working().await;
             }
             splitter.flush(0)?;

@@ -13,5 +13,5 @@ mod route;
 mod send;
 
 pub use all_gather::all_gather;
-pub use receive::receive;
+pub use receive::{receive, receive_messages};
 pub use send::{relay, send};

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use interconnect::Leg;
+use futures::StreamExt;
+use interconnect::{Leg, MotionReceiver};
 use model::{Result, Rule, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
@@ -10,7 +11,7 @@ use super::in_step::InStep;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
 use crate::rowset::columns::positions;
-use crate::stream::{self, Rows};
+use crate::stream::{self, Messages, Rows};
 use crate::worker::site::SiteContext;
 
 /// The rows that the motion `node` brings to this site, which is one of `receivers`.
@@ -28,6 +29,29 @@ pub fn receive(
         return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
     }
     Ok(workers)
+}
+
+/// The same for a partitioned motion, whose messages are given out as they came.
+pub fn receive_messages(
+    local: &SiteContext,
+    node: &Node,
+    motion: &Motion,
+    receivers: Gang,
+    workers: usize,
+) -> Vec<Messages> {
+    assert!(!local.grid.has_relays(), "a partitioned motion has one leg");
+    let senders = local.grid.peers(motion.senders, receivers, local.here).hears_from;
+    let receiver = share(local, node, local.streams.receiver((motion.id, Leg::First), &senders), senders.len());
+    let next = async |receiver: Arc<MotionReceiver>| Some((receiver.next_narrow().await.transpose()?, receiver));
+    (0..workers).map(|_| futures::stream::unfold(receiver.clone(), next).boxed()).collect()
+}
+
+/// Prepares a receiver for workers that take rows from any sender.
+fn share(local: &SiteContext, node: &Node, receiver: MotionReceiver, senders: usize) -> Arc<MotionReceiver> {
+    let is_unhurried = senders > 1
+        && local.unhurried_motions.contains(&node.id)
+        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
+    Arc::new(if is_unhurried { receiver.unhurried() } else { receiver })
 }
 
 /// The rows of one leg, with all the columns that they were sent with.
@@ -68,10 +92,7 @@ pub fn listen(
             Ok(())
         })]);
     }
-    let is_unhurried = senders.len() > 1
-        && local.unhurried_motions.contains(&node.id)
-        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
-    let receiver = Arc::new(if is_unhurried { receiver.unhurried() } else { receiver });
+    let receiver = share(local, node, receiver, senders.len());
     let worker = |_| {
         let receiver = receiver.clone();
         stream::generate(|output| async move {

@@ -1,20 +1,22 @@
 //! Picks the next stop for each row of a redistribution.
 //!
 //! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
+//! In a partitioned motion, a row's target is one of [`PARTITIONS`] at its stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
-use expr::{ColumnId, Context, Evaluator};
-use model::distribution::{hash_rows, segments_of};
-use model::{Batch, Result, SqlError, Type};
+use expr::{ColumnId, Context};
+use model::distribution::segments_of;
+use model::{Batch, Result, SqlError};
 use plan::Grid;
 use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
-use crate::rowset::oversize::{self, BatchSizeCheck};
+use crate::rowset::oversize;
+use crate::rowset::placement::{PARTITIONS, Placement, partition_of};
 use crate::worker::meter::Meter;
 
 pub enum Router {
@@ -31,6 +33,7 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
+    is_partitioned: bool,
     /// For a capped broadcast: how many more rows may go to all segments.
     rows_to_broadcast: Option<AtomicU64>,
     meter: Arc<Meter>,
@@ -38,7 +41,7 @@ pub struct Destination {
 
 enum Rule {
     Hash {
-        keys: Vec<(Evaluator, Type)>,
+        keys: Placement,
         hot_hashes: Vec<u64>,
         hot_target: u16,
     },
@@ -55,6 +58,11 @@ enum Rule {
 const EVERY_ROW: i16 = -1;
 
 impl Router {
+    /// The number of targets at each stop.
+    pub fn partitions(&self) -> usize {
+        if matches!(self, Router::Direct { destination, .. } if destination.is_partitioned) { PARTITIONS } else { 1 }
+    }
+
     /// The rows as they travel, and the stop of each.
     pub fn route(&self, batch: &Batch) -> Result<(Batch, Vec<u16>)> {
         match self {
@@ -100,7 +108,6 @@ impl Destination {
         segments: u16,
         meter: Arc<Meter>,
     ) -> Result<Option<Self>> {
-        let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
         let rule = match routing {
             Routing::Redistribute { keys, hot } => {
                 let (hot_hashes, hot_target) = match hot {
@@ -108,13 +115,12 @@ impl Destination {
                     HotKeys::Stay(hashes) => (hashes.clone(), home),
                     HotKeys::Broadcast(hashes) => (hashes.clone(), segments),
                 };
-                Rule::Hash { keys: keys.iter().map(compile).collect::<Result<_>>()?, hot_hashes, hot_target }
+                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes, hot_target }
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
             Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
             Routing::Narrow { keys, .. } | Routing::CappedBroadcast { keys, .. } | Routing::Standby { keys } => {
-                let keys = keys.iter().map(compile).collect::<Result<_>>()?;
-                Rule::Hash { keys, hot_hashes: Vec::new(), hot_target: home }
+                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes: Vec::new(), hot_target: home }
             }
             Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin => return Ok(None),
         };
@@ -125,7 +131,13 @@ impl Destination {
         };
         let rows_to_broadcast =
             if let Routing::CappedBroadcast { cap, .. } = *routing { Some(cap.into()) } else { None };
-        Ok(Some(Destination { rule, segments, rows_to_broadcast, meter }))
+        Ok(Some(Destination { rule, segments, is_partitioned: false, rows_to_broadcast, meter }))
+    }
+
+    /// Has a plain redistribution compute each row's partition too.
+    pub fn partitioned(self) -> Self {
+        assert!(matches!(self.rule, Rule::Hash { .. }) && self.rows_to_broadcast.is_none());
+        Self { is_partitioned: true, ..self }
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
@@ -155,14 +167,17 @@ impl Destination {
     fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
         match &self.rule {
             Rule::Hash { keys, hot_hashes, hot_target } => {
-                let mut size_check = BatchSizeCheck::default();
-                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((size_check.add(key.evaluate(batch)?)?, *ty));
-                let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
+                let hashes = keys.hashes(batch)?;
                 self.meter.keys.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
                 for hot in hot_hashes {
                     for (target, hash) in targets.iter_mut().zip(&hashes) {
                         *target = if hash == hot { *hot_target } else { *target };
+                    }
+                }
+                if self.is_partitioned {
+                    for (target, &hash) in targets.iter_mut().zip(&hashes) {
+                        *target = *target * PARTITIONS as u16 + partition_of(hash);
                     }
                 }
                 Ok(targets)

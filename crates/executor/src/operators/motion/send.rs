@@ -20,13 +20,16 @@ use super::receive::{is_merged, listen};
 use super::route::{Destination, Router, is_by_row};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
-use crate::rowset::scatter::Scatter;
+use crate::rowset::scatter::{MessageShape, Scatter};
 use crate::stream::Rows;
 use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
+/// A message with fewer rows is sent as if it were unsorted, since its receiver would pay more for its short runs than
+/// for sorting it again with others.
+const LEAST_PARTITIONED_ROWS: usize = 1024;
 /// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
@@ -46,6 +49,7 @@ struct Outlet {
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
     payload: Payload,
+    shape: MessageShape,
     is_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
@@ -91,6 +95,9 @@ pub async fn send(
         meter,
     )? {
         Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
+        Some(destination) if local.partitioned_motions.contains(&node.id) => {
+            Payload::Rows(Router::Direct { destination: destination.partitioned(), sent })
+        }
         Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
         None => Payload::Batches(Some(sent)),
     };
@@ -137,6 +144,11 @@ async fn send_leg(
         narrows: matches!(payload, Payload::Rows(_))
             && !is_loading
             && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
+        shape: MessageShape {
+            most_rows: MESSAGE_ROWS,
+            partitions: if let Payload::Rows(router) = &payload { router.partitions() } else { 1 },
+            least_partitioned_rows: if local.tuning.force_spill { 2 } else { LEAST_PARTITIONED_ROWS },
+        },
         payload,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
@@ -195,7 +207,8 @@ impl Outlet {
 
     async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
-        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows);
+        let mut buffer =
+            Scatter::new((usize::from(self.receivers) + 1) * self.shape.partitions).narrowing(self.narrows);
         let mut held = self.meter.memory.reservation();
         let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
@@ -223,14 +236,11 @@ impl Outlet {
         let everyone = usize::from(self.receivers);
         // What is for everyone goes first, while no stream has ended.
         let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
-        let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
-        let mut next = || self.meter.time(|| messages.next()).transpose();
-        let mut message = next()?;
+        let mut messages = self.meter.time(|| buffer.drain_messages(order, self.shape))?.into_iter().peekable();
         // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
         let mut waiting = Vec::new();
-        while let Some((stop, batch)) = message {
-            message = next()?;
-            let has_more = message.as_ref().is_some_and(|(following, _)| *following == stop);
+        while let Some((stop, batch)) = messages.next() {
+            let has_more = messages.peek().is_some_and(|(following, _)| *following == stop);
             let to = (stop != everyone).then_some(stop);
             let mut send = Box::pin(self.sender.send_narrow(to, batch, is_final && !has_more && to.is_some()));
             match futures::poll!(&mut send) {

@@ -26,6 +26,7 @@ use self::frame::{PeerTracker, Stretch};
 use self::function::{Call, Evaluation, Omitted};
 pub use self::pieces::piecewise_window;
 use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
+use crate::operators::by_parts::by_parts;
 use crate::operators::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
@@ -42,6 +43,14 @@ pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
     let window = prepare(node, spec_of(node)?, None, setup)?;
     Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window) }))
+}
+
+/// A window whose input goes straight into `buckets`, which divide it by some of the partition keys.
+pub fn of_buckets(node: &Node, setup: &Setup, buckets: Arc<Buckets>) -> Result<Arc<dyn Breaker>> {
+    let window = prepare(node, spec_of(node)?, None, setup)?;
+    Ok(by_parts(buckets, move || {
+        Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window.clone()) }))
+    }))
 }
 
 fn spec_of(node: &Node) -> Result<&plan::Window> {
