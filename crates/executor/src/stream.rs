@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::operator::Transform;
 
 pub type Rows = BoxStream<'static, Result<Batch>>;
-/// One worker's part of a partitioned motion, not yet widened. Most of its messages are sorted by partition.
+/// One worker's rows of a motion, in the form in which they travel.
 pub type Messages = BoxStream<'static, Result<NarrowBatch>>;
 
 /// Where the body of a [`generate`]d stream puts its batches.

@@ -6,8 +6,9 @@
 //! reads it: a target is then one partition at one receiver.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, Int16Array, UInt32Array};
 use memory::packing::{NarrowBatch, NarrowColumn};
 use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
@@ -73,15 +74,30 @@ impl Scatter {
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
-        assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
         let columns = batch.columns().iter().enumerate().map(|(position, column)| self.keep(position, column));
         let batch = NarrowBatch::new(columns.collect::<Result<_>>()?, batch.rows());
+        self.hold(batch, targets);
+        Ok(())
+    }
+
+    /// The same for rows that are only passing through. Their integers are never widened.
+    pub fn push_narrow(&mut self, batch: &NarrowBatch, targets: &[u16]) -> Result<()> {
+        let columns = batch.columns().iter().enumerate().map(|(position, column)| match column.copy_integers() {
+            Some(copy) => Ok(copy),
+            None => self.keep(position, &column.widen(0..batch.rows())?),
+        });
+        let batch = NarrowBatch::new(columns.collect::<Result<_>>()?, batch.rows());
+        self.hold(batch, targets);
+        Ok(())
+    }
+
+    fn hold(&mut self, batch: NarrowBatch, targets: &[u16]) {
+        assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
         targets.iter().for_each(|&target| self.counts[usize::from(target)] += 1);
         self.targets.extend_from_slice(targets);
         let bytes = batch.held_bytes() + batch.dictionary_bytes() + size_of_val(targets);
         self.bytes += bytes.max(LEAST_ROW_BYTES * batch.rows());
         self.batches.push(batch);
-        Ok(())
     }
 
     /// Returns a column in the form in which the buffer holds it.
@@ -101,6 +117,23 @@ impl Scatter {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Whether the buffer takes no more than `bytes`, and its rows would make a single batch.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        self.bytes <= bytes && self.batches.iter().map(NarrowBatch::flat_bytes).sum::<usize>() <= MOST_MESSAGE_BYTES
+    }
+
+    /// Returns all the rows, if there are any, with their targets as a last column of type `Int2`.
+    pub fn into_rows_with_targets(self) -> Result<Option<NarrowBatch>> {
+        if self.targets.is_empty() {
+            return Ok(None);
+        }
+        let runs: Vec<_> = self.batches.iter().map(|batch| (batch, 0..batch.rows())).collect();
+        let mut rows = NarrowBatch::join(&runs)?;
+        let targets = Int16Array::from_iter_values(self.targets.iter().map(|&target| target as i16));
+        rows.push_column((Arc::new(targets) as ArrayRef).into());
+        Ok(Some(rows))
     }
 
     /// Empties the buffer into one batch, in which each target is a partition. Returns `None` if there are no rows.
@@ -243,8 +276,6 @@ impl<'a> RowWidths<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{AsArray, Int64Array, StringArray};
     use arrow::datatypes::Int64Type;
 

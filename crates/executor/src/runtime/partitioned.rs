@@ -5,8 +5,8 @@
 //! its senders sort by [partition](crate::rowset::placement) within each receiver, and the operator stores their messages
 //! unopened, in memory or on disk, until it reads one partition from all of them.
 //!
-//! Every site finds the same motions, from the plan alone. Nothing depends on that but speed: a message says whether it is
-//! sorted, an operator computes the same partitions for one that is not, and any other reader ignores its order.
+//! Every site finds the same motions, from the plan alone. A message says whether it is sorted, since a small one is not worth
+//! storing so. An operator computes the same partitions for one that is not, and any other reader ignores the order.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::Tuning;
 use crate::operator::Breaker;
 use crate::operators::{aggregate, join, motion, window};
 use crate::rowset::buckets::Buckets;
-use crate::rowset::placement::Placement;
+use crate::rowset::placement::{PARTITIONS, Placement};
 use crate::runtime::run::Run;
 use crate::stream::{self, Messages};
 use crate::worker::workers_for;
@@ -27,10 +27,12 @@ use crate::worker::workers_for;
 /// With fewer rows than this expected on a site, an operator is unlikely to divide them.
 const LEAST_ROWS: f64 = 32_768.0;
 
-/// The motions of a plan that are partitioned. None is with relays, whose messages are too small for 64 runs.
+/// The motions of a plan that are partitioned.
 pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
     let mut motions = HashSet::new();
-    if plan.grid.has_relays() || !rules.is_enabled(Rule::PartitionedMotion) {
+    // A sender numbers the partitions of all segments, and of the target that means every segment, in 16 bits.
+    let targets = (usize::from(plan.grid.segments()) + 1) * PARTITIONS;
+    if targets > i16::MAX as usize || !rules.is_enabled(Rule::PartitionedMotion) {
         return motions;
     }
     let on_one_site = |node: &Node| node.estimated_rows / f64::from(plan.grid.segments());
@@ -59,10 +61,14 @@ pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
     motions
 }
 
-/// The keys of `node`, if it is a redistribution.
+/// The keys of `node`, if it is a redistribution among all segments.
 fn motion_keys(node: &Node) -> Option<&[Expr]> {
     match &node.operator {
-        Operator::Motion(Motion { routing: Routing::Redistribute { keys, .. }, .. }) if !keys.is_empty() => Some(keys),
+        Operator::Motion(Motion { routing: Routing::Redistribute { keys, .. }, senders: Gang::All, .. })
+            if !keys.is_empty() =>
+        {
+            Some(keys)
+        }
         _ => None,
     }
 }

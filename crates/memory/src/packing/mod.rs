@@ -130,7 +130,7 @@ fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
 /// The batch may keep `bytes` alive. Those that it is widened to do not, unless it is sorted by partition: such a batch
 /// is usually stored as it is, so its strings are not copied. A key that is out of range is found only by widening.
 pub fn unpack(bytes: &Buffer) -> Result<NarrowBatch> {
-    let mut input = Input { whole: bytes, rest: bytes, shares_strings: false, shared_bytes: 0 };
+    let mut input = Input { whole: bytes, rest: bytes, is_to_be_stored: false, shared_bytes: 0 };
     let rows = input.length()?;
     let columns = input.length()?;
     if rows > MAX_ROWS {
@@ -138,7 +138,7 @@ pub fn unpack(bytes: &Buffer) -> Result<NarrowBatch> {
     }
     crate::refusable(|| {
         let ends = input.partition_ends(rows)?;
-        input.shares_strings = ends.is_some();
+        input.is_to_be_stored = ends.is_some();
         let mut batch = NarrowBatch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows);
         batch.partition_ends = ends.unwrap_or_default();
         batch.unused_bytes = if input.shared_bytes > 0 { bytes.len() - input.shared_bytes } else { 0 };
@@ -267,8 +267,8 @@ fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
 struct Input<'a> {
     whole: &'a Buffer,
     rest: &'a [u8],
-    /// Whether to leave the characters of flat columns where they are.
-    shares_strings: bool,
+    /// Whether the batch is likely to be kept as it is, and later joined with others.
+    is_to_be_stored: bool,
     /// How many bytes of `whole` the columns use in place.
     shared_bytes: usize,
 }
@@ -305,7 +305,11 @@ impl<'a> Input<'a> {
     fn column(&mut self, rows: usize) -> Result<NarrowColumn> {
         let [code, has_nulls] = self.fixed()?;
         let nulls = if has_nulls == 0 { None } else { Some(NullBuffer::new(self.bits(rows)?)) };
-        let narrow = |meaning, nulls, distances| Ok(NarrowColumn(Form::Narrow(Narrow { meaning, nulls, distances })));
+        let is_to_be_stored = self.is_to_be_stored;
+        let narrow = |meaning, nulls, distances: Distances| {
+            let distances = if is_to_be_stored { distances.measured() } else { distances };
+            Ok(NarrowColumn(Form::Narrow(Narrow { meaning, nulls, distances })))
+        };
         if code == DICTIONARY {
             let distances = self.distances::<u32>(rows)?;
             let entries = self.length()?.min(rows);
@@ -327,8 +331,8 @@ impl<'a> Input<'a> {
             Layout::F64 => Arc::new(Float64Array::new(self.verbatim(rows)?, nulls)),
             Layout::Numeric => Arc::new(Decimal256Array::new(self.compressed(rows)?, nulls)),
             Layout::Interval => Arc::new(IntervalMonthDayNanoArray::new(self.compressed(rows)?, nulls)),
-            Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls, self.shares_strings)?),
-            Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls, self.shares_strings)?),
+            Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls, self.is_to_be_stored)?),
+            Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls, self.is_to_be_stored)?),
         };
         Ok(array.into())
     }

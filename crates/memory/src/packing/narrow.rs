@@ -116,6 +116,18 @@ impl Distances {
         Some(Self { span, bytes })
     }
 
+    /// Finds the true limit. A packed column has only its width for one, and joining runs by that would double their width.
+    pub fn measured(mut self) -> Self {
+        let bytes = &self.bytes;
+        self.span.limit = match self.span.width {
+            1 => bytes.iter().fold(0, |greatest, &distance| greatest.max(distance)).into(),
+            2 => bytes.as_chunks().0.iter().fold(0, |greatest, &bytes| greatest.max(u16::from_le_bytes(bytes))).into(),
+            4 => bytes.as_chunks().0.iter().fold(0, |greatest, &bytes| greatest.max(u32::from_le_bytes(bytes))).into(),
+            _ => self.span.limit,
+        };
+        self
+    }
+
     fn take(&self, positions: &[u32]) -> Self {
         fn take<const WIDTH: usize>(bytes: &[u8], positions: &[u32]) -> Buffer {
             look_up(bytes.as_chunks::<WIDTH>().0, positions, |distance| distance).into_flattened().into()
@@ -221,6 +233,15 @@ impl NarrowColumn {
         Some(Self(Form::Narrow(Narrow { meaning, nulls, distances })))
     }
 
+    /// A copy that keeps no message alive. Returns `None` unless these are narrow integers.
+    pub fn copy_integers(&self) -> Option<Self> {
+        let Form::Narrow(narrow @ Narrow { meaning: Meaning::Integers(_), distances, .. }) = &self.0 else {
+            return None;
+        };
+        let distances = Distances { span: distances.span, bytes: distances.bytes.to_vec().into() }.measured();
+        Some(Self(Form::Narrow(Narrow { distances, ..narrow.clone() })))
+    }
+
     /// The values at these positions, none of which is NULL.
     pub fn take(&self, positions: &UInt32Array) -> Result<Self> {
         debug_assert_eq!(positions.null_count(), 0);
@@ -266,7 +287,7 @@ impl NarrowColumn {
         concat(&widened.collect::<Result<Vec<_>>>()?).map(Self::from)
     }
 
-    pub(super) fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
+    pub fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
         let Narrow { meaning, nulls, distances } = match &self.0 {
             Form::Narrow(narrow) => narrow,
             Form::Array(array) if run.len() == array.len() => return Ok(array.clone()),
@@ -427,6 +448,20 @@ impl NarrowBatch {
             }
         }
         Ok(())
+    }
+
+    pub fn columns(&self) -> &[NarrowColumn] {
+        &self.columns
+    }
+
+    /// Removes the last column, and returns its values.
+    pub fn pop_column(&mut self) -> Result<ArrayRef> {
+        self.columns.pop().ok_or_else(malformed)?.widen(0..self.rows)
+    }
+
+    /// Adds a last column, which must have a value for each row.
+    pub fn push_column(&mut self, column: NarrowColumn) {
+        self.columns.push(column);
     }
 
     /// Copies one or more runs of rows, end to end.

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionReceiver};
+use memory::packing::NarrowBatch;
 use model::{Result, Rule, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
+use super::collector::Collectors;
 use super::in_step::InStep;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
+use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
 use crate::stream::{self, Messages, Rows};
 use crate::worker::site::SiteContext;
@@ -22,8 +25,7 @@ pub fn receive(
     receivers: Gang,
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let senders = local.grid.peers(motion.senders, receivers, local.here).hears_from;
-    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    let (leg, senders) = last_leg(local, motion, receivers);
     let workers = listen(local, node, motion, leg, &senders, workers)?;
     if is_merged(motion) {
         return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
@@ -39,19 +41,15 @@ pub fn receive_messages(
     receivers: Gang,
     workers: usize,
 ) -> Vec<Messages> {
-    assert!(!local.grid.has_relays(), "a partitioned motion has one leg");
-    let senders = local.grid.peers(motion.senders, receivers, local.here).hears_from;
-    let receiver = share(local, node, local.streams.receiver((motion.id, Leg::First), &senders), senders.len());
-    let next = async |receiver: Arc<MotionReceiver>| Some((receiver.next_narrow().await.transpose()?, receiver));
-    (0..workers).map(|_| futures::stream::unfold(receiver.clone(), next).boxed()).collect()
+    let (leg, senders) = last_leg(local, motion, receivers);
+    let receiver = Arc::new(open(local, node, motion, leg, &senders));
+    (0..workers).map(|_| messages_of(receiver.clone())).collect()
 }
 
-/// Prepares a receiver for workers that take rows from any sender.
-fn share(local: &SiteContext, node: &Node, receiver: MotionReceiver, senders: usize) -> Arc<MotionReceiver> {
-    let is_unhurried = senders > 1
-        && local.unhurried_motions.contains(&node.id)
-        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
-    Arc::new(if is_unhurried { receiver.unhurried() } else { receiver })
+/// The leg by which a motion's rows reach this site, and its senders.
+fn last_leg(local: &SiteContext, motion: &Motion, receivers: Gang) -> (Leg, Vec<Site>) {
+    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    (leg, local.grid.peers(motion.senders, receivers, local.here).hears_from)
 }
 
 /// The rows of one leg, with all the columns that they were sent with.
@@ -63,7 +61,7 @@ pub fn listen(
     senders: &[Site],
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let receiver = local.streams.receiver((motion.id, leg), senders);
+    let receiver = open(local, node, motion, leg, senders);
     if let Routing::Gather { merge } = &motion.routing
         && is_merged(motion)
     {
@@ -92,21 +90,41 @@ pub fn listen(
             Ok(())
         })]);
     }
-    let receiver = share(local, node, receiver, senders.len());
-    let worker = |_| {
-        let receiver = receiver.clone();
-        stream::generate(|output| async move {
-            while let Some(message) = receiver.next_narrow().await? {
-                for batch in message.into_batches() {
-                    output.emit(batch?).await;
-                }
-            }
-            Ok(())
-        })
-    };
+    let receiver = Arc::new(receiver);
+    let worker = |_| widen(messages_of(receiver.clone()));
     // A gather from one site keeps whatever order its rows have.
     let keeps_order = senders.len() == 1 && matches!(motion.routing, Routing::Gather { .. });
     Ok((0..if keeps_order { 1 } else { workers }).map(worker).collect())
+}
+
+/// The first leg's rows as they were sent, for a relay that only sorts them anew.
+pub fn listen_narrow(local: &SiteContext, node: &Node, motion: &Motion, senders: &[Site]) -> Result<Messages> {
+    if local.loading.contains(&node.id) {
+        let rows = listen(local, node, motion, Leg::First, senders, 1)?.remove(0);
+        return Ok(coalesce(rows).map_ok(NarrowBatch::from).boxed());
+    }
+    Ok(messages_of(Arc::new(open(local, node, motion, Leg::First, senders))))
+}
+
+fn open(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg, senders: &[Site]) -> MotionReceiver {
+    let collectors = Collectors::of(local, node, motion, leg).map(|collectors| collectors.among(senders));
+    let receiver = local.streams.receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
+    let is_read_by_sender = is_merged(motion) || local.loading.contains(&node.id);
+    let is_unhurried = senders.len() > 1
+        && !is_read_by_sender
+        && local.unhurried_motions.contains(&node.id)
+        && local.context.rules.try_fire(Rule::DeferredMotionWakeups);
+    if is_unhurried { receiver.unhurried() } else { receiver }
+}
+
+pub fn messages_of(receiver: Arc<MotionReceiver>) -> Messages {
+    let next = async |receiver: Arc<MotionReceiver>| Ok(receiver.next_narrow().await?.map(|rows| (rows, receiver)));
+    futures::stream::try_unfold(receiver, next).boxed()
+}
+
+/// Cuts messages into batches, and widens each just before it is used.
+pub fn widen(messages: Messages) -> Rows {
+    messages.map_ok(|message| futures::stream::iter(message.into_batches())).try_flatten().boxed()
 }
 
 /// A merge needs its keys, so it is sent all of its input's columns. Any other motion is sent only its own.

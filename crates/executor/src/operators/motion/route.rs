@@ -1,7 +1,7 @@
 //! Picks the next stop for each row of a redistribution.
 //!
 //! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
-//! In a partitioned motion, a row's target is one of [`PARTITIONS`] at its stop.
+//! In a partitioned motion, a row's target on the last leg is one of [`PARTITIONS`] at its stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
 use expr::{ColumnId, Context};
+use memory::packing::NarrowBatch;
 use model::distribution::segments_of;
 use model::{Batch, Result, SqlError};
 use plan::Grid;
@@ -23,10 +24,8 @@ pub enum Router {
     /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
     Direct { destination: Destination, sent: Vec<usize> },
     /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
-    /// as an extra column, so that the relay need not hash the keys again.
+    /// as an extra column, with its partition if there are any, so that the relay need not hash the keys again.
     ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
-    /// Forwards each row from a relay to one of `receivers` segments, as named by the column that `ToRelay` appended.
-    FromRelay { receivers: u16 },
 }
 
 /// Computes each row's target segment. A target equal to the number of segments means all segments.
@@ -54,15 +53,10 @@ enum Rule {
     },
 }
 
-/// The grid row number that tells a relay to forward a row to all of its receivers.
+/// The grid row number that tells a relay to forward a row to all of its receivers. The row's partition is subtracted from it.
 const EVERY_ROW: i16 = -1;
 
 impl Router {
-    /// The number of targets at each stop.
-    pub fn partitions(&self) -> usize {
-        if matches!(self, Router::Direct { destination, .. } if destination.is_partitioned) { PARTITIONS } else { 1 }
-    }
-
     /// The rows as they travel, and the stop of each.
     pub fn route(&self, batch: &Batch) -> Result<(Batch, Vec<u16>)> {
         match self {
@@ -70,27 +64,32 @@ impl Router {
             Router::ToRelay { destination, sent, grid } => {
                 let mut stops = destination.of(batch)?;
                 let width = grid.width();
+                let partitions = destination.partitions();
                 let rows = stops.iter_mut().map(|stop| {
-                    let row;
-                    (row, *stop) = if *stop == grid.segments() {
-                        (EVERY_ROW, width)
-                    } else {
-                        ((*stop / width) as i16, *stop % width)
-                    };
-                    row
+                    let segment = *stop >> partitions.ilog2();
+                    let partition = *stop & (partitions - 1);
+                    if segment == grid.segments() {
+                        *stop = width;
+                        return EVERY_ROW - partition as i16;
+                    }
+                    *stop = segment % width;
+                    (segment / width * partitions + partition) as i16
                 });
                 let mut columns = batch.project(sent).columns().to_vec();
                 columns.push(Arc::new(Int16Array::from_iter_values(rows)));
                 Ok((Batch::new(columns, batch.rows()), stops))
             }
-            Router::FromRelay { receivers } => {
-                let (rows, own) = batch.columns().split_last().expect("a relayed row says where it is going");
-                let stop = |row: &i16| if *row == EVERY_ROW { *receivers } else { *row as u16 };
-                let stops = rows.as_primitive::<Int16Type>().values().iter().map(stop).collect();
-                Ok((Batch::new(own.to_vec(), batch.rows()), stops))
-            }
         }
     }
+}
+
+/// Removes the last column of rows that are being forwarded, and returns the targets that it names among `receivers`,
+/// each of which has so many `partitions`.
+/// [`Router::ToRelay`] appended that column, or else the sender that handed the rows to a collector did.
+pub fn take_stops(rows: &mut NarrowBatch, receivers: u16, partitions: u16) -> Result<Vec<u16>> {
+    let stop =
+        |&row: &i16| if row <= EVERY_ROW { receivers * partitions + (EVERY_ROW - row) as u16 } else { row as u16 };
+    Ok(rows.pop_column()?.as_primitive::<Int16Type>().values().iter().map(stop).collect())
 }
 
 /// Whether rows of one batch may go different ways.
@@ -138,6 +137,11 @@ impl Destination {
     pub fn partitioned(self) -> Self {
         assert!(matches!(self.rule, Rule::Hash { .. }) && self.rows_to_broadcast.is_none());
         Self { is_partitioned: true, ..self }
+    }
+
+    /// The number of targets at each segment.
+    fn partitions(&self) -> u16 {
+        if self.is_partitioned { PARTITIONS as u16 } else { 1 }
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
