@@ -29,7 +29,8 @@ const SHARE_PER_STORE: usize = 4;
 const SPILLED_BYTES: usize = 3 << 20;
 /// The shared file is written in pieces of this size.
 const WRITE_BYTES: usize = 512 << 10;
-/// The most blocks that the shared file takes.
+/// The most that the shared file takes. Its disk is freed only when the last partition has been read.
+const MOST_SHARED_BYTES: usize = 96 << 20;
 const MOST_SHARED_BLOCKS: usize = if cfg!(test) { 100 } else { 4096 };
 
 pub struct PartitionStore {
@@ -46,6 +47,7 @@ struct State {
     vocabularies: Vocabularies,
     shared_file: Option<Arc<SpillBlocks>>,
     shared_blocks: usize,
+    shared_bytes: usize,
     partitions: Vec<Partition>,
     rows: u64,
     flat_bytes: u64,
@@ -78,6 +80,7 @@ impl PartitionStore {
             vocabularies: Vocabularies::default(),
             shared_file: None,
             shared_blocks: 0,
+            shared_bytes: 0,
             partitions: vec![Partition::default(); partitions],
             rows: 0,
             flat_bytes: 0,
@@ -147,7 +150,7 @@ impl PartitionStore {
             let mut runs = batches.clone().map(|batch| (batch, batch.rows_of(partition))).collect();
             while let Some(block) = next_runs(&mut runs) {
                 let block = NarrowBatch::join(&block)?;
-                if let Some(file) = self.room_in_shared_file()? {
+                if let Some(file) = self.room_in_shared_file(&block)? {
                     pending.bytes.reserve(WRITE_BYTES.saturating_sub(pending.bytes.len()));
                     pending.places.push((partition, file.pack(&block, &mut pending.bytes)?));
                     if pending.bytes.len() + block.held_bytes() > WRITE_BYTES {
@@ -165,15 +168,16 @@ impl PartitionStore {
     }
 
     /// Counts one more block for the shared file and returns that file, unless it is full.
-    fn room_in_shared_file(&self) -> Result<Option<Arc<SpillBlocks>>> {
+    fn room_in_shared_file(&self, block: &NarrowBatch) -> Result<Option<Arc<SpillBlocks>>> {
         let state = &mut *self.state.lock();
-        if state.shared_blocks == MOST_SHARED_BLOCKS {
+        if state.shared_blocks == MOST_SHARED_BLOCKS || state.shared_bytes >= MOST_SHARED_BYTES {
             return Ok(None);
         }
         if state.shared_file.is_none() {
             state.shared_file = Some(Arc::new(self.memory.spill_blocks()?));
         }
         state.shared_blocks += 1;
+        state.shared_bytes += block.held_bytes();
         Ok(state.shared_file.clone())
     }
 
