@@ -62,6 +62,8 @@ struct Outlet {
     most_under_way: usize,
     /// One worker's part of the buffer.
     buffer_bytes: usize,
+    /// What that part may grow to, with spare memory.
+    stretched_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
     uses_large_buffers: bool,
     /// Whether to buffer rows narrowed, so that a message holds more of them.
@@ -152,6 +154,10 @@ async fn send_leg(
     let legs = if local.grid.has_relays() { 2 } else { 1 };
     let is_last_leg = leg == Leg::Second || !local.grid.has_relays();
     let parts = if is_loading { 4 * legs } else { workers.len() };
+    let buffer_bytes = local.tuning.motion_buffer_bytes / parts;
+    let uses_large_buffers = (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
+        && !is_loading
+        && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
     let sender = Arc::new(local.streams.sender((motion.id, leg), stops));
     let collectors = Collectors::of(local, node, motion, leg);
     let mut collected = collectors.and_then(|collectors| collectors.collect(local, motion, stops, sender.clone()));
@@ -173,10 +179,16 @@ async fn send_leg(
         } else {
             1
         },
-        buffer_bytes: local.tuning.motion_buffer_bytes / parts,
-        uses_large_buffers: (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
-            && !is_loading
-            && local.context.rules.try_fire(Rule::ElasticMotionBuffers),
+        buffer_bytes,
+        stretched_bytes: match uses_large_buffers {
+            true => STRETCH * buffer_bytes,
+            // Many workers would otherwise each send small messages.
+            false if !is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers) => {
+                (STRETCH * buffer_bytes).min(local.tuning.motion_buffer_bytes / 2)
+            }
+            false => buffer_bytes,
+        },
+        uses_large_buffers,
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
@@ -296,10 +308,7 @@ impl Outlet {
     /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
     fn stretch(&self, borrowed: &mut Reservation) -> bool {
         let wanted = borrowed.size() + self.buffer_bytes;
-        self.uses_large_buffers
-            && wanted < STRETCH * self.buffer_bytes
-            && !borrowed.should_yield()
-            && borrowed.try_resize(wanted)
+        wanted + self.buffer_bytes <= self.stretched_bytes && !borrowed.should_yield() && borrowed.try_resize(wanted)
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
