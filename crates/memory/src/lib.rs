@@ -35,6 +35,7 @@ mod ledger;
 mod owners;
 pub mod packing;
 mod paging;
+mod recycling;
 mod refusal;
 mod spill;
 mod step;
