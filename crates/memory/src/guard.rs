@@ -29,13 +29,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
+use tikv_jemallocator::Jemalloc;
+
 use crate::owners::QueryAllocations;
-use crate::recycling::{self, Recycling};
 use crate::{heap, owners, refusal};
 
 const STRIDE: usize = 256 << 10;
-const _: () =
-    assert!(recycling::LARGEST_BYTES <= STRIDE, "a block that has grown in place must not be taken for a recycled one");
 /// Stacks and jemalloc's own metadata, as they usually are. When they are more, the resident size shows it.
 const OVERHEAD_BYTES: usize = 10 << 20;
 const WORTH_A_PURGE_BYTES: usize = 4 << 20;
@@ -44,9 +43,6 @@ const MOST_GROWTH_BYTES: usize = 192 << 20;
 const IDLE_LOOK_EVERY: Duration = Duration::from_secs(5);
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
 const CAP_PER_THREAD_CACHES: usize = 8;
-/// Freed blocks that wait to be used again may take this part of the cap.
-const CAP_PER_RECYCLED: usize = 16;
-const MOST_RECYCLED_BYTES: usize = 16 << 20;
 const OVERDRAFT_PER_ROOM: usize = 4;
 /// When there is no room at all, a query with little or no overdraft waits so many times for the others to let go.
 const MOST_PAUSES: usize = 100;
@@ -93,7 +89,6 @@ pub(crate) fn watch(cap_bytes: usize) {
         let Ok(statm) = File::open("/proc/self/statm") else { return };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
         heap::take_charge();
-        recycling::set_limit(MOST_RECYCLED_BYTES.min(cap_bytes / CAP_PER_RECYCLED));
         refusal::set_hooks();
         model::codec::set_room_check(has_room_to_decode);
         let shed_above = cap_bytes - margin(cap_bytes);
@@ -299,13 +294,13 @@ unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are jemalloc's.
-        taken(if_admitted(layout, || unsafe { Recycling.alloc(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        taken(if_admitted(layout, || unsafe { Recycling.alloc_zeroed(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
     }
 
     #[inline]
@@ -317,16 +312,16 @@ unsafe impl GlobalAlloc for Guarded {
             // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
             unsafe {
                 if new_size <= layout.size().max(STRIDE) {
-                    return taken(Recycling.realloc(block, layout, new_size), new_size);
+                    return taken(Jemalloc.realloc(block, layout, new_size), new_size);
                 }
-                if !recycling::is_recycled(layout) && grows_in_place(block, layout.align(), new_size) {
+                if grows_in_place(block, layout.align(), new_size) {
                     return taken(block, new_size);
                 }
                 // jemalloc would copy it before the guard could look.
-                let moved = Recycling.alloc(new_layout);
+                let moved = Jemalloc.alloc(new_layout);
                 if !taken(moved, new_size).is_null() {
                     moved.copy_from_nonoverlapping(block, layout.size());
-                    Recycling.dealloc(block, layout);
+                    Jemalloc.dealloc(block, layout);
                 }
                 moved
             }
@@ -338,6 +333,6 @@ unsafe impl GlobalAlloc for Guarded {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         owners::freeing(block, layout.size());
         // SAFETY: as above.
-        unsafe { Recycling.dealloc(block, layout) }
+        unsafe { Jemalloc.dealloc(block, layout) }
     }
 }

@@ -14,8 +14,6 @@ use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
 use tikv_jemalloc_sys::{extent_hooks_t as Hooks, mallctl};
 
-use crate::recycling;
-
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
 #[unsafe(export_name = "malloc_conf")]
 static OPTIONS: &[u8; 79] = b"narenas:1,thp:never,oversize_threshold:0,dirty_decay_ms:10000,muzzy_decay_ms:0\0";
@@ -43,13 +41,12 @@ pub(crate) fn freed_bytes() -> usize {
     // SAFETY: the epoch is a `uint64_t`, and the other two are `size_t`.
     unsafe {
         write(c"epoch", 0u64);
-        read::<usize>(c"stats.arenas.0.pdirty") * read::<usize>(c"arenas.page") + recycling::waiting_bytes()
+        read::<usize>(c"stats.arenas.0.pdirty") * read::<usize>(c"arenas.page")
     }
 }
 
 /// Gives freed pages back to the kernel. While one thread does, this does nothing in any other, and nobody can reuse them.
 pub(crate) fn purge() {
-    recycling::release_all();
     // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
     unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }

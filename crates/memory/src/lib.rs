@@ -35,7 +35,6 @@ mod ledger;
 mod owners;
 pub mod packing;
 mod paging;
-mod recycling;
 mod refusal;
 mod spill;
 mod step;

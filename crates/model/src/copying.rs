@@ -206,68 +206,6 @@ fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) 
     (ends, bytes)
 }
 
-/// Puts the strings of some flat arrays, taken end to end, in another order: row `n` goes to `places[n]`, and `order` is
-/// the inverse of that. Returns `None` unless all are flat text.
-///
-/// It reads each array from its start to its end, so it suits arrays that have left the cache, and it need not join them first.
-pub fn place_strings(arrays: &[&ArrayRef], places: &[u32], order: &UInt32Array) -> Result<Option<ArrayRef>> {
-    let Some(pieces) = arrays.iter().map(|array| array.as_string_opt::<i32>()).collect::<Option<Vec<_>>>() else {
-        return Ok(None);
-    };
-    let rows = places.len();
-    assert_eq!(pieces.iter().map(|piece| piece.len()).sum::<usize>(), rows, "every row has a place");
-    let total =
-        pieces.iter().map(|piece| (piece.value_offsets()[piece.len()] - piece.value_offsets()[0]) as usize).sum();
-    check_length(total)?;
-    let with_places = || pieces.iter().scan(places, |rest, piece| Some((piece, rest.split_off(..piece.len())?)));
-
-    // A place that is named twice leaves another at -1.
-    let mut ends = vec![-1; rows + 1];
-    for (piece, places) in with_places() {
-        for (&place, bounds) in places.iter().zip(piece.value_offsets().windows(2)) {
-            ends[place as usize + 1] = bounds[1] - bounds[0];
-        }
-    }
-    ends[0] = 0;
-    assert!(ends.iter().fold(0, |signs, length| signs | length) >= 0, "no two rows have the same place");
-    let mut end = 0;
-    for length in &mut ends {
-        end += *length;
-        *length = end;
-    }
-    let mut bytes = vec![0; total];
-    for (piece, places) in with_places() {
-        let source = piece.value_data();
-        for (&place, bounds) in places.iter().zip(piece.value_offsets().windows(2)) {
-            let string = &source[bounds[0] as usize..bounds[1] as usize];
-            copy_string(string, &mut bytes[ends[place as usize] as usize..][..string.len()]);
-        }
-    }
-    let nulls = join_nulls(pieces.iter().map(|piece| (piece.nulls(), 0..piece.len())), rows);
-    // SAFETY: each place has one whole string, and its length was summed into `ends`.
-    Ok(Some(unsafe { whole_strings::<Utf8Type>(ends, bytes, take_nulls(nulls.as_ref(), order)) }))
-}
-
-/// Copies a short string as a few words that overlap, so that strings of similar lengths take the same branch.
-#[inline(always)]
-fn copy_string(from: &[u8], to: &mut [u8]) {
-    #[inline(always)]
-    fn in_three<const WORD: usize>(from: &[u8], to: &mut [u8]) {
-        let last = from.len() - WORD;
-        for start in [0, last / 2, last] {
-            let word: [u8; WORD] = *from[start..].first_chunk().expect("the word ends within the string");
-            *to[start..].first_chunk_mut().expect("both have the same length") = word;
-        }
-    }
-    match from.len() {
-        8..=24 => in_three::<8>(from, to),
-        25..=48 => in_three::<16>(from, to),
-        4..=7 => in_three::<4>(from, to),
-        1..=3 => in_three::<1>(from, to),
-        _ => to.copy_from_slice(from),
-    }
-}
-
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
     let first = runs[0].0;
@@ -438,18 +376,6 @@ mod tests {
             let taken = take(&all, &UInt32Array::from_iter_values((0..300).rev())).unwrap();
             assert_eq!(taken.as_string::<i32>(), &StringArray::from_iter_values((0..300).rev().map(string)));
         }
-    }
-
-    #[test]
-    fn strings_of_every_length_are_placed_as_they_would_be_joined_and_taken() {
-        let pieces = [strings(300), strings(0), strings(101)];
-        let places: Vec<u32> = (0..401).map(|row| row * 37 % 401).collect();
-        let mut order = vec![0; 401];
-        (0..).zip(&places).for_each(|(row, &place)| order[place as usize] = row);
-        let order = UInt32Array::from(order);
-        let placed = place_strings(&pieces.each_ref(), &places, &order).unwrap().unwrap();
-        placed.to_data().validate_full().unwrap();
-        assert_eq!(&placed, &take(&crate::batch::concat(&pieces).unwrap(), &order).unwrap());
     }
 
     #[test]

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int16Array, UInt32Array};
 use memory::packing::{NarrowBatch, NarrowColumn};
 use model::batch::{BATCH_BYTES, flatten};
-use model::copying::place_strings;
 use model::dictionary::TextDictionary;
 use model::vocabulary::{Vocabulary, is_worth_keeping};
 use model::{Batch, Result};
@@ -202,23 +201,11 @@ impl Scatter {
         let positions: Vec<_> = cuts.iter().map(|cut| order.slice(cut.start, cut.len())).collect();
         // Rows often come from an operator that has read the same partitions one at a time.
         let is_unchanged = cuts.len() == 1 && order.values().is_sorted();
-        let mut places = None;
         let mut outputs = vec![Vec::new(); cuts.len()];
         let mut sources: Vec<_> = self.batches.drain(..).map(|it| (it.rows(), it.into_columns().into_iter())).collect();
         for _ in 0..sources.first().map_or(0, |(_, columns)| columns.len()) {
             let mut pieces: Vec<_> =
                 sources.iter_mut().filter_map(|(rows, columns)| Some((columns.next()?, *rows))).collect();
-            let arrays: Option<Vec<_>> = pieces.iter().map(|(piece, _)| piece.as_array()).collect();
-            if let Some(arrays) = arrays.filter(|arrays| !is_unchanged && arrays.len() > 1)
-                && let Some(sorted) =
-                    place_strings(&arrays, places.get_or_insert_with(|| inverse(order.values())), order)?
-            {
-                drop(pieces);
-                for (columns, cut) in outputs.iter_mut().zip(cuts) {
-                    columns.push(compact_column(sorted.slice(cut.start, cut.len()))?.into());
-                }
-                continue;
-            }
             let whole = match &pieces[..] {
                 [_] => pieces.remove(0).0,
                 all => {
@@ -233,13 +220,6 @@ impl Scatter {
         }
         Ok(outputs.into_iter().zip(cuts).map(|(columns, cut)| NarrowBatch::new(columns, cut.len())).collect())
     }
-}
-
-/// Where each row is in `order`.
-fn inverse(order: &[u32]) -> Vec<u32> {
-    let mut places = vec![0; order.len()];
-    (0..).zip(order).for_each(|(place, &row)| places[row as usize] = place);
-    places
 }
 
 /// How [`Scatter::drain_messages`] cuts and labels rows.

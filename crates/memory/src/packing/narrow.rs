@@ -307,14 +307,9 @@ impl NarrowColumn {
         })
     }
 
-    /// The array, unless the column is narrow.
-    pub fn as_array(&self) -> Option<&ArrayRef> {
-        if let Form::Array(array) = &self.0 { Some(array) } else { None }
-    }
-
     /// The offsets of flat text or bytes.
     fn offsets(&self) -> Option<&[i32]> {
-        let array = self.as_array()?;
+        let Form::Array(array) = &self.0 else { return None };
         let text = array.as_string_opt::<i32>().map(StringArray::value_offsets);
         text.or_else(|| array.as_binary_opt::<i32>().map(BinaryArray::value_offsets))
     }

@@ -15,7 +15,6 @@ use arrow::buffer::BooleanBuffer;
 use expr::{Aggregate, AggregateFunction};
 use memory::Reservation;
 use model::batch::{concat, flat_bytes};
-use model::copying::positions_of;
 use model::{Batch, Result};
 
 use super::Aggregation;
@@ -23,15 +22,17 @@ use super::accumulator::{Accumulators, GroupIds};
 use super::key_rows::Comparable;
 use super::table::{AggregateSpec, Call, LEAST_TABLE_BYTES, Table};
 use crate::operator::Setup;
-use crate::rowset::key::{hash_into, nulls_of};
-use crate::rowset::{may_hold, mix};
+use crate::rowset::key::hash_into;
+use crate::rowset::{may_hold, mix, prefetch};
 
 /// More rows than this would make the last step too long for one call.
 const MOST_ROWS: usize = 512 << 10;
-/// A row's group, hash, slots in a set and places in two lists.
-const SCRATCH_BYTES: usize = 36;
+/// A row's group, hash and slots in a set.
+const SCRATCH_BYTES: usize = 28;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
+const LOOKAHEAD: usize = 16;
+const VACANT: u32 = u32::MAX;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
@@ -156,62 +157,26 @@ impl DistinctTable {
 fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> Result<BooleanBuffer> {
     let mut hashes: Vec<u64> = ids.iter().map(|&id| mix(id.into())).collect();
     hash_into(values, &mut hashes)?;
-    let open = nulls_of(values).map_or_else(|| (0..ids.len() as u32).collect(), |nulls| positions_of(nulls.inner()));
     let values = Comparable::new(values);
-    let are_equal = |row: usize, other: usize| ids[row] == ids[other] && values.equals(row, &values, other);
-    Ok(first_of_equals(open, &hashes, are_equal))
-}
-
-/// Which of the `open` rows, which ascend, equal no earlier one of them.
-///
-/// Whether a value is new cannot be predicted, so this takes no branch on it. In each round the earliest row that hashes
-/// to a slot wins it. That settles the winner and the rows that equal it, and the few others go on to the next round.
-fn first_of_equals(mut open: Vec<u32>, hashes: &[u64], are_equal: impl Fn(usize, usize) -> bool) -> BooleanBuffer {
-    let mut is_first = vec![false; hashes.len()];
-    let mut slots = vec![0u32; (2 * open.len()).next_power_of_two()];
-    let mut repeats = vec![0u32; open.len()];
-    let mut rotation = 0;
-    while !open.is_empty() {
-        let mask = (2 * open.len()).next_power_of_two() - 1;
-        let slot_of = |row: u32| hashes[row as usize].rotate_right(rotation) as usize & mask;
-        open.iter().rev().for_each(|&row| slots[slot_of(row)] = row);
-        let mut repeated = 0;
-        let mut lost = 0;
-        // Each row is written to both lists, and at most one of them advances.
-        for position in 0..open.len() {
-            let row = open[position];
-            let winner = slots[slot_of(row)];
-            let has_same_hash = hashes[winner as usize] == hashes[row as usize];
-            is_first[row as usize] = winner == row;
-            repeats[repeated] = row;
-            repeated += usize::from(has_same_hash & (winner != row));
-            open[lost] = row;
-            lost += usize::from(!has_same_hash);
+    // A slot holds the number of a row.
+    let mut slots = vec![VACANT; (2 * ids.len()).next_power_of_two()];
+    let mask = slots.len() - 1;
+    Ok(BooleanBuffer::collect_bool(ids.len(), |row| {
+        if let Some(&later) = hashes.get(row + LOOKAHEAD) {
+            prefetch(&slots, later as usize & mask);
         }
-        open.truncate(lost);
-        let collides = |row: &&u32| !are_equal(**row as usize, slots[slot_of(**row)] as usize);
-        open.extend(repeats[..repeated].iter().filter(collides));
-        if open.len() > lost {
-            open.sort_unstable();
+        if values.is_null(row) {
+            return false;
         }
-        rotation += 19;
-    }
-    BooleanBuffer::collect_bool(hashes.len(), |row| is_first[row])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_first_of_each_value_is_found_however_badly_the_values_hash() {
-        let values: Vec<u64> = (0..500).map(|row| row * row % 101).collect();
-        let open: Vec<u32> = (0..500).filter(|row| row % 7 > 0).collect();
-        let first_with = |value: u64| open.iter().find(|&&row| values[row as usize] == value);
-        let expected = BooleanBuffer::collect_bool(500, |row| first_with(values[row]) == Some(&(row as u32)));
-        for hash in [mix, |value| value % 3, |value| value << 40] as [fn(u64) -> u64; 3] {
-            let hashes: Vec<_> = values.iter().copied().map(hash).collect();
-            assert_eq!(first_of_equals(open.clone(), &hashes, |row, other| values[row] == values[other]), expected);
+        let mut slot = hashes[row] as usize & mask;
+        while slots[slot] != VACANT {
+            let earlier = slots[slot] as usize;
+            if ids[earlier] == ids[row] && values.equals(earlier, &values, row) {
+                return false;
+            }
+            slot = (slot + 1) & mask;
         }
-    }
+        slots[slot] = row as u32;
+        true
+    }))
 }

@@ -12,7 +12,6 @@ use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation, SpillFile, SpillReader, SpillWriter};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::copying::take;
 use model::{Batch, Result, Rules};
 
 use super::merge::{Merge, MergeStep};
@@ -26,8 +25,6 @@ use crate::rowset::may_hold;
 pub const LEAST_RUN_BYTES: usize = 384 << 10;
 /// Longer runs would fall out of cache, and keep other queries waiting for the thread.
 const MOST_RUN_BYTES: usize = 24 << 20;
-/// Up to this size a sorted run is put in order at once, while each of its columns in turn fits in the cache.
-const MOST_REORDERED_BYTES: usize = 4 << 20;
 pub const LEAST_MERGE_BYTES: usize = 768 << 10;
 const MOST_FAN_IN: usize = 128;
 
@@ -105,9 +102,6 @@ impl Sorter {
                 // If this run is spilled after all, it is merged with no other, and so needs no keys.
                 self.order.clear();
                 run.rows = first_columns(run.rows, columns);
-                if run.end == run.rows.rows() && run.rows.held_bytes() <= MOST_REORDERED_BYTES {
-                    run.reorder()?;
-                }
                 self.reservation.require((run.rows.held_bytes() + 4 * run.rows.rows()).min(self.reservation.size()))?;
                 SortedRows::Memory(run)
             }
@@ -222,17 +216,6 @@ struct MemoryRun {
 }
 
 impl MemoryRun {
-    /// Puts the rows themselves in order. Each column is held twice while that is done.
-    fn reorder(&mut self) -> Result<()> {
-        let Some(positions) = self.positions.take() else { return Ok(()) };
-        self.widths = Widths::of(&[]);
-        let columns = std::mem::replace(&mut self.rows, no_rows()).into_columns().into_iter();
-        let columns = columns.map(|column| take(&column, &positions)).collect::<Result<_>>()?;
-        self.rows = Batch::new(columns, positions.len());
-        self.widths = Widths::of(self.rows.columns());
-        Ok(())
-    }
-
     fn slice(&self, start: usize, rows: usize) -> Result<Batch> {
         match &self.positions {
             Some(positions) => self.rows.take(&positions.slice(start, rows)),
