@@ -94,6 +94,7 @@ model::formats! {
         14 => links: Vec<(HostId, LinkSpeed)>,
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
+        #[advisory(V2)] 51 => load: u32,
     }
 
     enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }
@@ -113,6 +114,7 @@ model::formats! {
         1 => storage: StorageId,
         2 => stamp: SegmentStamp,
         3 => thorough: bool,
+        #[since(V2)] 4 => sort_before: Option<TxnId>,
     }
 
     struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }

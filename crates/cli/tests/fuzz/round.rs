@@ -23,6 +23,10 @@ const STATEMENTS_PER_SETTINGS: usize = 10;
 const STATEMENTS_PER_PROBING: usize = 100;
 /// For the same reason, so does one set in so many force a second plan from the true sizes.
 const STATEMENTS_PER_REPLANNING: usize = 70;
+/// Likewise for reading the mirrors, which an even cluster does not do.
+const STATEMENTS_PER_MIRRORING: usize = 30;
+/// Likewise for interrupting each result and resuming it.
+const STATEMENTS_PER_RESUMING: usize = 40;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -128,6 +132,8 @@ impl Round {
                 switches = settings(&dice, round.disabled);
                 switches += &format!("; SET ledgerline.force_probes = {}", number % STATEMENTS_PER_PROBING == 0);
                 switches += &format!("; SET ledgerline.force_replanning = {}", number % STATEMENTS_PER_REPLANNING == 0);
+                switches += &format!("; SET ledgerline.force_mirrors = {}", number % STATEMENTS_PER_MIRRORING == 0);
+                switches += &format!("; SET ledgerline.force_resumption = {}", number % STATEMENTS_PER_RESUMING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }
@@ -490,6 +496,8 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
         format!("ledgerline.reencode = {}", if dice.chance(60) { 1 + dice.below(1_000_000) } else { 0 }),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
+        // The tables are too small for an UPDATE to patch their files otherwise.
+        format!("ledgerline.force_encodings = {}", dice.chance(65)),
     ]);
     format!("SET {}", values.join("; SET "))
 }

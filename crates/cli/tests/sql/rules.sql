@@ -193,6 +193,12 @@ SELECT a, name FROM tiny JOIN dim ON a < low WHERE low % 2 = 1;
 SET ledgerline.force_probes = on;
 -- does not fire: emptiness_probes
 SELECT a, name FROM tiny LEFT JOIN dim ON a < low AND low % 2 = 1;
+SET ledgerline.force_mirrors = on;
+-- fires: mirror_reads
+SELECT count(*) FROM fact JOIN dim ON d = dim.id;
+SET ledgerline.force_mirrors = on;
+-- does not fire: mirror_reads
+SELECT count(*) FROM generate_series(1, 10);
 
 -- Planning of joins.
 
@@ -338,6 +344,16 @@ SELECT id FROM dim ORDER BY name OFFSET 3;
 SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
 -- does not fire: partial_limit
 SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
+CREATE TABLE revised AS SELECT id, d, md5(id::text) AS code FROM fact DISTRIBUTED BY (id);
+-- fires: partial_update
+UPDATE revised SET d = id % 7 WHERE id < 9 RETURNING *;
+-- The row may belong on another segment.
+-- does not fire: partial_update
+UPDATE revised SET id = abs(id) WHERE id < 9 RETURNING *;
+-- fires: column_patches
+UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
+-- does not fire: column_patches
+UPDATE revised SET d = id % 7 WHERE id = 11;
 -- fires: late_materialization
 SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
 -- Every row survives.

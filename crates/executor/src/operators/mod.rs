@@ -14,5 +14,6 @@ pub(crate) mod rowwise;
 pub(crate) mod seen;
 pub(crate) mod series;
 pub mod sort;
+mod update;
 pub mod window;
 pub(crate) mod write;

@@ -115,6 +115,10 @@ impl Scatter {
         narrow.map_or_else(|| compact_column(column).map(NarrowColumn::from), Ok)
     }
 
+    pub fn rows(&self) -> usize {
+        self.batches.iter().map(|sorted| sorted.batch.rows()).sum()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

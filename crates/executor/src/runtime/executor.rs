@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use expr::{Context, Interest, Sleep};
 use interconnect::Network;
@@ -34,6 +35,11 @@ impl Executor {
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
         self.jobs.list(question)
+    }
+
+    /// The total time that queries' tasks have spent running or waiting for a worker, since the process started.
+    pub fn task_time(&self) -> Duration {
+        self.scheduler.task_time()
     }
 
     pub async fn observe(&self, ObserveJob { query, scans }: ObserveJob) -> Option<Vec<NodeObservation>> {
@@ -89,6 +95,7 @@ impl Executor {
             sleep,
             tuning,
             loading,
+            around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             partitioned_motions,
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
