@@ -479,6 +479,9 @@ SELECT max(n + id) FROM (SELECT id, sum(g) AS n FROM long GROUP BY id) l;
 SELECT max(n + id) FROM (SELECT id, mode() WITHIN GROUP (ORDER BY d) AS n FROM fact GROUP BY id) f;
 -- fires: percentile_selection
 SELECT tag, percentile_disc(0.5) WITHIN GROUP (ORDER BY k) FROM fact GROUP BY tag;
+-- It is preferred to the buckets for which a motion has sorted the rows.
+-- fires: percentile_selection
+SELECT sum(m) FROM (SELECT id % 200, percentile_disc(0.5) WITHIN GROUP (ORDER BY id) AS m FROM long GROUP BY 1) medians;
 -- does not fire: percentile_selection
 SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FROM dim;
 -- fires: partitioned_sort_aggregation
@@ -513,6 +516,12 @@ SELECT count(*) FROM fact;
 SELECT count(*), sum(n) FROM (SELECT id % 400000 AS g, count(*) AS n FROM (SELECT id FROM lopsided UNION ALL SELECT id FROM long) ids GROUP BY 1) groups;
 -- fires: partitioned_motion
 SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY id / 3 ORDER BY id) AS n FROM lopsided) numbered;
+-- A relay sorts by the partitions that the senders found, for rows with a hot key too.
+SET ledgerline.grid_width = 2;
+SET ledgerline.force_spill = on;
+SET ledgerline.broadcast = off;
+-- fires: partitioned_motion
+SELECT count(*), count(y.id), sum(x.id + y.id) FROM fact x LEFT JOIN fact y ON x.hot = y.k;
 -- These groups are few enough to stay in one table.
 -- does not fire: partitioned_motion
 SELECT count(*), sum(n) FROM (SELECT owner, count(*) AS n FROM lopsided GROUP BY owner) groups;

@@ -116,7 +116,7 @@ impl Scatter {
     }
 
     pub fn rows(&self) -> usize {
-        self.batches.iter().map(|sorted| sorted.batch.rows()).sum()
+        self.targets.len()
     }
 
     pub fn bytes(&self) -> usize {

@@ -43,10 +43,9 @@ pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
         }
         (Operator::Aggregate { keys, aggregates, partial: false }, [input]) if is_large(input) => {
             let keys: Vec<Expr> = keys.iter().map(|key| (*key).into()).collect();
-            let is_allowed = aggregate::are_folds(aggregates) || rules.is_enabled(Rule::PartitionedSortAggregation);
             let pays =
                 tuning.force_spill || aggregate::fills_buckets(aggregates, on_one_site(input), on_one_site(node));
-            motions.extend(motion_keys_among(input, keys.iter()).filter(|_| is_allowed && pays).map(|_| input.id));
+            motions.extend(motion_keys_among(input, keys.iter()).filter(|_| pays).map(|_| input.id));
         }
         (Operator::Join(join), [probe, build])
             if is_large(build) && probe.estimated_rows < join::MANY_PROBES * build.estimated_rows.max(1.0) =>
@@ -117,7 +116,7 @@ impl Run {
         let buckets = Buckets::for_motion(Placement::new(keys, &input.column_ids(), &setup.context)?, &setup.memory);
         match node.operator {
             Operator::Window(_) => window::of_buckets(node, &setup, buckets),
-            _ => aggregate::of_buckets(node, &setup, buckets),
+            _ => aggregate::complete_with(node, &setup, Some(buckets)),
         }
     }
 }

@@ -248,7 +248,7 @@ impl Run {
             (Sink::Breaker(node, _), input @ Input::Messages(_)) => {
                 let breaker = self.breaker_of_messages(node, width)?;
                 let rows = self.write_all(node, input, || breaker.clone().writer()).await?;
-                let workers = workers_for(rows as f64, width);
+                let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
             }
             (Sink::Breaker(node, kind), Input::Rows(workers)) => {

@@ -61,19 +61,26 @@ pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
 }
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
+    complete_with(node, setup, None)
+}
+
+/// A complete aggregation that may put its input straight into `buckets`, which divide it by some of the keys.
+pub fn complete_with(node: &Node, setup: &Setup, buckets: Option<Arc<Buckets>>) -> Result<Arc<dyn Breaker>> {
     let (keys, aggregates) = parts(node)?;
     let rules = &setup.context.rules;
     if are_folds(aggregates) {
-        Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
+        let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
+        let Some(buckets) = buckets else { return Ok(hashed) };
+        Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), LEAST_TABLE_BYTES)?))))
     } else if let Some(percentiles) = Percentiles::new(node, setup)?
         && rules.try_fire(Rule::PercentileSelection)
     {
         Ok(Arc::new(percentiles))
     } else if !keys.is_empty()
-        && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64
+        && (buckets.is_some() || node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64)
         && rules.try_fire(Rule::PartitionedSortAggregation)
     {
-        Ok(Arc::new(ByBuckets::new(node, setup, None)?))
+        Ok(Arc::new(ByBuckets::new(node, setup, buckets)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }
@@ -86,16 +93,6 @@ pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64) -> bool {
     } else {
         groups >= by_buckets::LEAST_GROUPS
     }
-}
-
-/// A complete aggregation whose input goes straight into `buckets`, which divide it by some of the keys.
-pub fn of_buckets(node: &Node, setup: &Setup, buckets: Arc<Buckets>) -> Result<Arc<dyn Breaker>> {
-    if !are_folds(parts(node)?.1) {
-        setup.context.rules.record(Rule::PartitionedSortAggregation);
-        return Ok(Arc::new(ByBuckets::new(node, setup, Some(buckets))?));
-    }
-    let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
-    Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), LEAST_TABLE_BYTES)?))))
 }
 
 /// One worker's complete aggregation. It must have keys, and aggregates that [are folds](are_folds).

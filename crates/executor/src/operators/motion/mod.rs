@@ -4,7 +4,7 @@
 //! the sender of its second. In each leg, senders with few rows leave them to a [`collector`].
 //!
 //! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
-//! receivers there are. In a large cluster they borrow a few times that, while it is spare.
+//! receivers there are. In a large cluster, or if they are many, they borrow a few times that, while it is spare.
 
 mod all_gather;
 mod collector;
