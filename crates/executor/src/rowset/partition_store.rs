@@ -214,7 +214,8 @@ impl PartitionStore {
             partition,
             rows,
             flat_bytes: (state.flat_bytes as f64 * rows as f64 / state.rows.max(1) as f64) as u64,
-            shared: state.shared_file.clone().map(|file| (file, blocks.into())),
+            shared_file: state.shared_file.clone(),
+            blocks: blocks.into(),
             own_file: self.own_files[partition].lock().take().map(SpillWriter::finish),
             kept: state.kept.clone(),
         };
@@ -281,7 +282,8 @@ pub struct PartitionRows {
     partition: usize,
     rows: u64,
     flat_bytes: u64,
-    shared: Option<(Arc<SpillBlocks>, Arc<[Range<u64>]>)>,
+    shared_file: Option<Arc<SpillBlocks>>,
+    blocks: Arc<[Range<u64>]>,
     own_file: Option<SpillFile>,
     kept: Arc<Kept>,
 }
@@ -300,10 +302,11 @@ impl PartitionRows {
 
     /// Reads it from the start. The reader lets go of the store's memory and files as it passes them.
     pub fn batches(&self) -> PartitionBatches {
-        let shared =
-            self.shared.clone().into_iter().flat_map(|(file, blocks)| {
-                (0..blocks.len()).map(move |block| file.read(blocks[block].clone())?.widen())
-            });
+        let blocks = self.blocks.clone();
+        let shared = self.shared_file.clone().into_iter().flat_map(move |file| {
+            let blocks = blocks.clone();
+            (0..blocks.len()).map(move |block| file.read(blocks[block].clone())?.widen())
+        });
         let own = self.own_file.clone().into_iter().flat_map(|file| file.reader());
         let kept = KeptReader { kept: self.kept.clone(), partition: self.partition, batch: 0, row: 0 };
         Box::new(shared.chain(own).chain([kept].into_iter().flatten()))

@@ -175,7 +175,9 @@ impl Collected {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
         let may_partition = self.may_partition && spec.rules.is_enabled(Rule::PartitionedHashJoin);
-        let limits = if spec.build.placement.is_empty() { UNSORTED_LIMITS } else { SORTED_LIMITS };
+        // A set of keys drops its repeats only while it is whole.
+        let limits =
+            if spec.build.placement.is_empty() || spec.needs_only_keys() { UNSORTED_LIMITS } else { SORTED_LIMITS };
         must_yield |= may_partition
             && self.held.size() > limits.table_bytes
             && self.rows.table_bytes(spec) <= limits.row_bytes * self.rows.rows()

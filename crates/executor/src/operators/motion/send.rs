@@ -334,7 +334,7 @@ impl Outlet {
     /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
     fn stretch(&self, borrowed: &mut Reservation) -> bool {
         let wanted = borrowed.size() + self.buffer_bytes;
-        wanted + self.buffer_bytes <= self.stretched_bytes && !borrowed.should_yield() && borrowed.try_resize(wanted)
+        wanted < self.stretched_bytes && !borrowed.should_yield() && borrowed.try_resize(wanted)
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
