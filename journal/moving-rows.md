@@ -73,6 +73,7 @@ cost of purging. They are about what eight fresh heaps take to grow once, in a r
 ## Not done
 
 The aim was a third of the old cost, and this is far from it. By the profile, moving and spilling are still about a quarter of all time.
+The first two points below were later [taken up](partitioning-once.md), and a buffer is now sorted as a whole.
 
 - **Joining runs** is 3% of all time. It waits for memory, since a buffer has left the cache by the time it is flushed. Reading ahead took off only a quarter.
 - **Partitioning once** for the network and the buckets was not built. Eight receivers of 64 buckets make 512 pieces of each buffer, about 4 kB each, and
