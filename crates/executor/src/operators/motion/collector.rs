@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use plan::Grid;
 use plan::physical::{Gang, Motion, Node, Routing};
 
-use super::receive::Messages;
+use crate::stream::Messages;
 use crate::worker::site::SiteContext;
 
 /// If each sender is expected to have more rows than this, none is likely to hand over, and asking would be a waste.
