@@ -271,8 +271,8 @@ class Fault:
             statement = wait_for(lambda: next(filter(is_half_sent, lines()), None), 20, every=0.005)
             time.sleep(self.random.uniform(0.05, 0.15))
             kill(victim["pid"])
+            self.line["missed"] = not (statement and "ended" not in statement)
         self.endure()
-        self.line["missed"] = not (statement and wait_for(lambda: "ended" in statement, 30) and "error" in statement)
 
     def half_sent_select(self):
         self.kill_slow_sender(lambda line: line.get("received"))

@@ -40,6 +40,8 @@ pub use deleted::{Deleted, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
-pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, TopN, Total, live_rows, live_rows_as_written};
+pub use scan::{
+    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
+};
 pub use sketch::Sketch;
 pub use writer::{FileWriter, WriteOptions};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::{Demand, Ticket};
-use executor::{Job, JobReport, MemoryNeed, Role, Tuning};
+use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
 use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{ReadPreference, Route};
@@ -47,6 +47,8 @@ pub(crate) struct Attempt<'a> {
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
+    /// What earlier attempts with the same plan have kept. This one adds to it.
+    pub checkpoints: Arc<Checkpoints>,
     pub is_load: bool,
     pub is_probe: bool,
     /// Whether an earlier attempt was refused memory.
@@ -124,7 +126,11 @@ impl Attempt<'_> {
     }
 
     fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {
-        self.memory.reservation().weigh(|| Ok(Arc::new(copy(&planned.plan))))
+        self.memory.reservation().weigh(|| {
+            let mut plan = copy(&planned.plan);
+            self.checkpoints.apply_to(&mut plan);
+            Ok(Arc::new(plan))
+        })
     }
 
     fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
@@ -246,7 +252,10 @@ impl Attempt<'_> {
             }
         };
         let query = job.query;
-        let executed = self.dispatcher.executor.run(job, Role::Coordinator { results, client_data });
+        let executed = self
+            .dispatcher
+            .executor
+            .run(job, Role::Coordinator { results, client_data, checkpoints: self.checkpoints.clone() });
         let (report, ()) = tokio::try_join!(executed, delivered)?;
         self.record.add_report(query, Site::Coordinator, &report);
         Ok(report)

@@ -85,15 +85,17 @@ impl Outlet {
         self.interruptions_left.store(FORCED_INTERRUPTIONS, Relaxed);
     }
 
-    /// Gets ready for a new plan, given the positions of its sort keys, or `None` if its result is not to be resumed.
-    pub(crate) async fn prepare(&self, sort_keys: Option<Vec<usize>>, force_spill: bool) {
-        assert!(!self.is_used(), "a query keeps its plan once its client has seen a row");
+    /// Gets ready for an attempt, given the positions of its sort keys, or `None` if its result is not to be resumed.
+    pub(crate) async fn prepare(&self, sort_keys: Option<&[usize]>, force_spill: bool) {
         let backlog = &mut *self.backlog.lock().await;
-        let has_same_keys =
-            backlog.sent.as_ref().is_some_and(|sent| Some(sent.key_positions()) == sort_keys.as_deref());
+        let has_same_keys = backlog.sent.as_ref().is_some_and(|sent| Some(sent.key_positions()) == sort_keys);
+        if self.is_used() {
+            assert!(has_same_keys, "once the client has seen a row, an attempt can only resume the same plan");
+            return;
+        }
         if !(std::mem::take(&mut backlog.is_rehearsing) && has_same_keys) {
             backlog.spool = Spool::new(self.memory.clone());
-            backlog.sent = sort_keys.map(|positions| SentRows::new(positions, &self.memory, force_spill));
+            backlog.sent = sort_keys.map(|positions| SentRows::new(positions.to_vec(), &self.memory, force_spill));
             self.can_resume.store(backlog.sent.is_some(), Relaxed);
         }
     }

@@ -1,21 +1,22 @@
 //! Plans a bound query and runs it, again if need be.
 //!
 //! A query is run again if a segment was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
-//! leaves those out. For four more reasons, it is run again only while its client has seen none:
+//! leaves those out. For five more reasons, it is run again only while its client has seen none:
 //!
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
 //!   worker and a generous minimum.
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
+//! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
 //!
-//! Each retry restarts all of the query's stages.
+//! A retry with the same plan leaves out the work that its [`Checkpoints`] have kept. All other stages start again.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use executor::Tuning;
+use executor::{Checkpoints, Tuning};
 use expr::Expr;
 use leader::ReadPreference;
 use memory::{Account, Reservation};
@@ -61,9 +62,12 @@ pub struct Dispatch {
     pub _query_memory: Option<Arc<Reservation>>,
 }
 
-/// The plan of the latest attempt. Once the client has seen a row, the query keeps to it.
+/// The plan of the latest attempt. After a failure, the query keeps to it if some of its work or rows have been kept.
 struct ChosenPlan {
     planned: Arc<Planned>,
+    checkpoints: Arc<Checkpoints>,
+    /// The positions of the result's sort keys, or `None` if it is not to be resumed.
+    sort_keys: Option<Vec<usize>>,
     _memory: Reservation,
 }
 
@@ -127,7 +131,7 @@ impl Dispatch {
 
     async fn run_with_retries(
         &self,
-        options: planner::Options,
+        mut options: planner::Options,
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
     ) -> Result<Finished> {
@@ -137,18 +141,21 @@ impl Dispatch {
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
         let mut latest = None;
+        let progress = |latest: &Option<ChosenPlan>| {
+            delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.checkpoints.rounds() as u64)
+        };
         loop {
-            let rows_before = delivery.rows_accepted();
+            let progress_before = progress(&latest);
             let error = tokio::select! {
                 attempt = self.attempt(options, delivery, client_data.take(), memory_retry.is_some(), &mut latest) => match attempt {
-                    Err(error) if error.retry == Retry::AfterInterruption => error,
+                    Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
                     Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
                     outcome => return outcome,
                 },
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
             };
             // A long query may meet many failures, and each has its own minute.
-            if delivery.rows_accepted() > rows_before {
+            if progress(&latest) > progress_before {
                 give_up_at = None;
                 pause = Duration::ZERO;
             }
@@ -162,6 +169,10 @@ impl Dispatch {
             if error.retry == Retry::WithMoreMemory {
                 memory_retry = Some(self.view.leader.permit_memory_retry().await);
             }
+            if error.retry == Retry::WithoutCheckpoints {
+                options.checkpointing = None;
+                latest = None;
+            }
             tokio::time::sleep(pause).await;
             pause = (2 * pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         }
@@ -173,13 +184,28 @@ impl Dispatch {
         self.view.work.statements.is_empty() && !self.query.root.has_effect()
     }
 
-    /// Tells the outlet, if there is one, that the rows of this plan come next. The plan may gain some output columns.
-    async fn prepare_outlet(&self, planned: &mut Planned, delivery: &Delivery<'_>) {
-        let Delivery::Stream(outlet) = delivery else { return };
-        let root = &self.query.root;
-        let may_resume = self.resumption != Resumption::Off && self.is_repeatable() && !root.is_volatile();
-        let sort_keys = may_resume.then(|| resume::expose_sort_keys(root, &mut planned.plan.root)).flatten();
-        outlet.prepare(sort_keys, self.tuning.force_spill).await;
+    /// Whether what one attempt has done may be combined with what another does.
+    fn may_keep_work(&self) -> bool {
+        self.is_repeatable() && !self.query.root.is_volatile() && copy_files::load_of(&self.query).is_none()
+    }
+
+    async fn choose_plan(
+        &self,
+        options: planner::Options,
+        rewritten: Option<&Rewritten>,
+        history: &History,
+        delivery: &Delivery<'_>,
+    ) -> Result<ChosenPlan> {
+        if !history.revisions.is_empty() {
+            self.context.rules.record(Rule::Replanning);
+        }
+        let (mut planned, memory) = self.plan_in(&self.context, options, rewritten, &history.feedback).await?;
+        planned.revisions.clone_from(&history.revisions);
+        let may_resume =
+            matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();
+        let sort_keys =
+            may_resume.then(|| resume::expose_sort_keys(&self.query.root, &mut planned.plan.root)).flatten();
+        Ok(ChosenPlan { planned: planned.into(), checkpoints: Arc::default(), sort_keys, _memory: memory })
     }
 
     /// Returns the plan, and the reservation that accounts for it.
@@ -210,7 +236,10 @@ impl Dispatch {
             statistics: &statistics,
             feedback,
             context,
-            options,
+            options: planner::Options {
+                checkpointing: options.checkpointing.filter(|_| self.may_keep_work()),
+                ..options
+            },
         };
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
@@ -256,35 +285,40 @@ impl Dispatch {
         is_memory_retry: bool,
         latest: &mut Option<ChosenPlan>,
     ) -> Result<Finished> {
-        if let Some(chosen) = latest
-            && delivery.has_begun()
-        {
-            return self.attempt_of(&self.record, delivery, is_memory_retry).run(chosen.planned.clone(), None).await;
-        }
+        latest.take_if(|chosen| !delivery.has_begun() && chosen.checkpoints.rounds() == 0);
         // A client's data cannot be asked for twice.
         let may_probe =
             copy_files::load_of(&self.query).is_none() && self.context.rules.is_enabled(Rule::EmptinessProbes);
-        let mut smaller =
-            if may_probe && options.force_probes { Box::pin(self.probe_at_once(options)).await } else { None };
+        // Nothing that a probe or a trial does is worth keeping.
+        let side_options = planner::Options { checkpointing: None, ..options };
+        let mut smaller = None;
+        if may_probe && options.force_probes && latest.is_none() {
+            smaller = Box::pin(self.probe_at_once(side_options)).await;
+        }
         let mut history = History::default();
-        if options.force_replanning {
-            let trial = Box::pin(self.trial_run(options, smaller.as_ref().map(|(plan, _)| plan)));
+        if options.force_replanning && latest.is_none() {
+            let trial = Box::pin(self.trial_run(side_options, smaller.as_ref().map(|(plan, _)| plan)));
             history = trial.await.unwrap_or_default();
         }
         loop {
             let current = smaller.as_ref().map(|(plan, _)| plan);
             let run = async {
-                if !history.revisions.is_empty() {
-                    self.context.rules.record(Rule::Replanning);
+                let is_continued = latest.is_some();
+                let chosen = match latest {
+                    Some(chosen) => chosen,
+                    None => latest.insert(self.choose_plan(options, current, &history, delivery).await?),
+                };
+                if let Delivery::Stream(outlet) = delivery {
+                    outlet.prepare(chosen.sort_keys.as_deref(), self.tuning.force_spill).await;
                 }
-                *latest = None;
-                let (mut planned, plan_memory) =
-                    self.plan_in(&self.context, options, current, &history.feedback).await?;
-                self.prepare_outlet(&mut planned, delivery).await;
-                let planned = Arc::new(Planned { revisions: history.revisions.clone(), ..planned });
-                *latest = Some(ChosenPlan { planned: planned.clone(), _memory: plan_memory });
-                let attempt = self.attempt_of(&self.record, delivery, is_memory_retry);
-                if !self.may_replan(&planned, &history) {
+                chosen.checkpoints = chosen.checkpoints.fork();
+                let planned = chosen.planned.clone();
+                let attempt = Attempt {
+                    checkpoints: chosen.checkpoints.clone(),
+                    ..self.attempt_of(&self.record, delivery, is_memory_retry)
+                };
+                // The sizes that a continued plan shows are those of only a part of its work.
+                if is_continued || !self.may_replan(&planned, &history) {
                     return attempt.run(planned, client_data.take()).await.map(Ending::Finished);
                 }
                 let (watcher, started) = oneshot::channel();
@@ -296,7 +330,7 @@ impl Dispatch {
                     Some(revised) = watch => Ok(Ending::Misestimated(revised)),
                 }
             };
-            let probes = Box::pin(self.probe_when_slow(options, current, delivery));
+            let probes = Box::pin(self.probe_when_slow(side_options, current, delivery));
             let ending = tokio::select! {
                 biased;
                 ending = run => ending?,
@@ -313,6 +347,7 @@ impl Dispatch {
                     history = revised;
                 }
             }
+            *latest = None;
             assert!(!delivery.has_begun(), "only a failure restarts a query whose client has seen a row");
         }
     }
@@ -343,6 +378,7 @@ impl Dispatch {
             memory: &self.memory,
             record,
             delivery,
+            checkpoints: Arc::default(),
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
             is_memory_retry,

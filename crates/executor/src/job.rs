@@ -8,6 +8,7 @@ use model::{Batch, QueryId, Result, RuleSet, Site};
 use plan::physical::{NodeMetrics, NodeObservation, Plan};
 use tokio::sync::mpsc;
 
+use crate::checkpoints::Checkpoints;
 use crate::runtime::phases;
 use crate::tables::Tables;
 
@@ -87,5 +88,7 @@ pub enum Role {
     Coordinator {
         results: mpsc::Sender<Batch>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
+        /// What has been [applied](Checkpoints::apply_to) to the plan. The job adds to it.
+        checkpoints: Arc<Checkpoints>,
     },
 }

@@ -9,6 +9,7 @@
 //! | `worker` | The threads on which operators run, and what they are given on their site. |
 //! | `rowset` | Ways to compare, buffer and spill rows. |
 
+mod checkpoints;
 mod format;
 mod job;
 pub mod operator;
@@ -19,6 +20,7 @@ mod stream;
 mod tables;
 mod worker;
 
+pub use checkpoints::Checkpoints;
 pub use columnar::Encodings;
 pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
 pub use operators::{aggregate, sort, window};

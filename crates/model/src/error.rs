@@ -151,6 +151,8 @@ pub enum Retry {
     AfterInterruption,
     /// A process refused the query memory or cancelled it, which with a larger minimum it might not have.
     WithMoreMemory,
+    /// The query cannot go on with its checkpoints, but it could run from its start without any.
+    WithoutCheckpoints,
 }
 
 impl SqlError {

@@ -32,7 +32,7 @@ crate::formats! {
         5 => retry: Retry,
     }
 
-    enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory }
+    enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory, #[since(V2)] 60 => WithoutCheckpoints }
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }

@@ -126,6 +126,8 @@ pub enum Rule {
     CappedBroadcast,
     /// Starts a statement again when the sizes or hot keys that it finds while running make another plan far cheaper.
     Replanning,
+    /// Keeps the partial groups of a long query on the coordinator, round by round, so that a lost host costs little of its work.
+    Checkpoints,
     /// Drops rows with a NULL join key before they move.
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.

@@ -15,7 +15,7 @@ use crate::physical::{
     Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
-use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
+use crate::{Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Window};
 
 model::formats! {
     enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary }
@@ -82,6 +82,19 @@ model::formats! {
     struct Plan { 0 => root: Node, 1 => grid: Grid, 2 => cost: f64 }
     newtype NodeId(u32)
 
+    struct Checkpoint { 0 => rounds: Option<Rounds>, 1 => is_detour: bool, 2 => is_complete: bool, 3 => is_forced: bool }
+    struct ScanPosition { 0 => file: u32, 1 => block: u32, 2 => listing: u64 }
+
+    struct Rounds {
+        0 => scan: NodeId,
+        1 => starts: Vec<ScanPosition>,
+        2 => least_millis: u32,
+        3 => agreement: MotionId,
+        4 => exchange: MotionId,
+        5 => report: MotionId,
+        6 => motion_stride: u16,
+    }
+
     struct Node {
         0 => id: NodeId,
         1 => operator: Operator,
@@ -115,6 +128,7 @@ model::formats! {
         #[since(V2)] 39 => RangePartition(0 => range_partition: RangePartition),
         #[since(V2)] 40 => PiecewiseWindow(0 => piecewise_window: PiecewiseWindow),
         #[since(V2)] 41 => Coarsen(0 => coarsen: Coarsen),
+        #[since(V2)] 60 => Checkpoint(0 => checkpoint: Checkpoint),
         14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
         15 => Limit { 0 => offset: u64, 1 => limit: Option<u64> },
         16 => UnionAll { 0 => columns: Vec<Column> },

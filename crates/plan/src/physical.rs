@@ -10,7 +10,7 @@ use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
-use crate::{CopyOptions, Grid, LoadFile, Window};
+use crate::{Checkpoint, CopyOptions, Grid, LoadFile, Window};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -131,6 +131,7 @@ pub enum Operator {
         distinct: bool,
     },
     Motion(Motion),
+    Checkpoint(Checkpoint),
     /// Runs its input to the end on every site, and outputs it only on this one: one copy of replicated rows.
     OnlyOn(SegmentId),
     /// Runs on the segment that holds each row, and drops rows that this statement has already deleted.
@@ -468,6 +469,7 @@ impl Operator {
             | Operator::With { .. }
             | Operator::CteScan { .. }
             | Operator::Recursive { .. }
+            | Operator::Checkpoint(_)
             | Operator::OnlyOn(_)
             | Operator::Delete { .. }
             | Operator::Insert { .. } => gang,
@@ -480,6 +482,12 @@ impl Node {
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Node)) {
         visitor(self);
         self.inputs.iter().for_each(|input| input.visit(visitor));
+    }
+
+    /// Visits every node, parents first.
+    pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Node)) {
+        visitor(self);
+        self.inputs.iter_mut().for_each(|input| input.visit_mut(visitor));
     }
 
     pub fn is_standby(&self) -> bool {

@@ -49,6 +49,7 @@ pub enum BreakerKind {
     PiecewiseWindow,
     RangePartition,
     Coarsen,
+    Checkpoint,
 }
 
 impl Operator {
@@ -88,6 +89,9 @@ impl Operator {
             Operator::PiecewiseWindow(_) => breaker(BreakerKind::PiecewiseWindow),
             Operator::RangePartition(_) => breaker(BreakerKind::RangePartition),
             Operator::Coarsen(_) => breaker(BreakerKind::Coarsen),
+            Operator::Checkpoint(_) => {
+                Properties { keeps_row_ids_local: false, shares_state: true, ..breaker(BreakerKind::Checkpoint) }
+            }
             Operator::With { sites, .. } => Properties { flow: Flow::Spool(*sites), ..plain },
             Operator::Recursive { .. } => Properties { flow: Flow::Recursive, shares_state: true, ..plain },
             Operator::Motion(_) => Properties { keeps_row_ids_local: false, shares_state: true, ..plain },

@@ -43,6 +43,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         | Operator::Sort { .. }
         | Operator::Limit { .. }
         | Operator::Motion(_)
+        | Operator::Checkpoint(_)
         | Operator::OnlyOn(_)
         | Operator::Delete { .. }
         | Operator::Insert { .. } => inputs[0].to_vec(),
@@ -90,6 +91,7 @@ pub fn read(operator: &Operator) -> ColumnSet {
         Operator::Scan(_)
         | Operator::SystemScan { .. }
         | Operator::Values { .. }
+        | Operator::Checkpoint(_)
         | Operator::ClientData
         | Operator::SplitFiles { .. }
         | Operator::ParseCopy(_)

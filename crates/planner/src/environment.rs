@@ -55,4 +55,14 @@ pub struct Options {
     pub force_probes: bool,
     /// Runs a query once for its [`Feedback`] before it is run for its rows.
     pub force_replanning: bool,
+    /// It must be `None` if the query is volatile, or cannot be run again after a failure.
+    pub checkpointing: Option<Checkpointing>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Checkpointing {
+    /// See [`plan::Rounds::least_millis`].
+    pub round_millis: u32,
+    /// For tests: there is a [`plan::Checkpoint`] wherever there can be, and it is forced.
+    pub is_forced: bool,
 }

@@ -346,6 +346,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
         Operator::PiecewiseWindow(_) => "Piecewise Window".to_owned(),
         Operator::RangePartition(_) => "Range Partition".to_owned(),
         Operator::Coarsen(_) => "Coarsen".to_owned(),
+        Operator::Checkpoint(it) => if it.rounds.is_some() { "Checkpoint in Rounds" } else { "Checkpoint" }.to_owned(),
         Operator::Sort { .. } => "Sort".to_owned(),
         Operator::Limit { .. } => "Limit".to_owned(),
         Operator::UnionAll { .. } => "Append".to_owned(),

@@ -1,6 +1,8 @@
 //! Turns the chosen path into a physical plan: numbers its nodes and motions, and lets each node output only the
 //! columns that something above it reads.
 
+use std::collections::HashMap;
+
 use expr::Column;
 use itertools::Itertools;
 use model::{MotionId, Result, RuleSet, SqlError, SqlState};
@@ -9,7 +11,7 @@ use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, Trace, capped_broadcast, dataflow, empty_build, runtime_filter};
+use crate::{Environment, Trace, capped_broadcast, checkpoints, dataflow, empty_build, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<(Plan, Trace)> {
     let mut finisher = Finisher {
@@ -17,6 +19,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
         nodes: 0,
         motions: MotionIds::default(),
         cost: 0.0,
+        motion_costs: HashMap::new(),
         fired: RuleSet::default(),
         trace: Trace { cost: path.cost, ..Trace::default() },
     };
@@ -25,6 +28,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
+    checkpoints::add(&mut root, finisher.cost, &finisher.motion_costs, &mut finisher.motions, environment)?;
     Ok((Plan { root, grid: finisher.grid, cost: finisher.cost }, finisher.trace))
 }
 
@@ -44,13 +48,19 @@ struct Finisher {
     nodes: u32,
     motions: MotionIds,
     cost: f64,
+    /// The cost of each motion, with all that is beneath it.
+    motion_costs: HashMap<NodeId, f64>,
     fired: RuleSet,
     trace: Trace,
 }
 
 impl Finisher {
     fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
+        let cost_before = self.cost;
         let node = self.untraced_node(path, columns, gang)?;
+        if matches!(node.operator, Operator::Motion(_)) {
+            self.motion_costs.insert(node.id, self.cost - cost_before);
+        }
         self.trace.results.extend(path.result.map(|result| (node.id, (result, path.rows))));
         self.trace.joins.extend(path.join_choice.map(|choice| (node.id, choice)));
         self.trace.guessed_scans.extend(path.guess.filter(|_| gang == Gang::All).map(|guess| (node.id, guess)));

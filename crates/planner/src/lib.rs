@@ -10,7 +10,7 @@
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
 //!    [`empty_build`] marks the joins whose probe side may be skipped, and [`capped_broadcast`] limits the broadcasts whose
-//!    size is in doubt.
+//!    size is in doubt. [`checkpoints`] marks the work that is to outlive a failure.
 //! 5. [`validate`] checks the result.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
@@ -21,6 +21,7 @@
 
 mod actuals;
 mod capped_broadcast;
+mod checkpoints;
 mod constant_errors;
 mod cost;
 mod dataflow;
@@ -53,7 +54,7 @@ use plan::physical::Plan;
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
-pub use environment::{Environment, Options};
+pub use environment::{Checkpointing, Environment, Options};
 pub use explain::{Revision, explain};
 pub use feedback::{Feedback, Findings, Sensitivity, Trace, findings};
 pub use outline::{OutlineNode, outline};

@@ -52,6 +52,10 @@ impl Validator {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
+            Operator::Checkpoint(_) => require(
+                gang == Gang::Coordinator && node.columns == node.inputs[0].columns,
+                "the coordinator keeps a checkpoint's rows as they come",
+            ),
             Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
             Operator::OnlyOn(_)
             | Operator::Prefilter(_)

@@ -110,6 +110,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
+    setting("ledgerline.force_checkpoints", "off", Kind::Bool),
     setting("ledgerline.force_encodings", "off", Kind::Bool),
     setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
@@ -124,6 +125,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.resume_results", "on", Kind::Bool),
+    setting("ledgerline.round_milliseconds", "2000", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.sized_frames", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
@@ -319,6 +321,10 @@ impl Settings {
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
+            checkpointing: Some(planner::Checkpointing {
+                round_millis: self.text("ledgerline.round_milliseconds").parse().expect("it was checked when set"),
+                is_forced: self.is_on("ledgerline.force_checkpoints"),
+            }),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
 mod backfill;
+mod checkpoints;
 mod commands;
 mod coordinators;
 mod copies;

@@ -27,6 +27,8 @@ const STATEMENTS_PER_REPLANNING: usize = 70;
 const STATEMENTS_PER_MIRRORING: usize = 30;
 /// Likewise for interrupting each result and resuming it.
 const STATEMENTS_PER_RESUMING: usize = 40;
+/// Likewise for checkpoints, which only a long query has.
+const STATEMENTS_PER_CHECKPOINTING: usize = 20;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -134,6 +136,8 @@ impl Round {
                 switches += &format!("; SET ledgerline.force_replanning = {}", number % STATEMENTS_PER_REPLANNING == 0);
                 switches += &format!("; SET ledgerline.force_mirrors = {}", number % STATEMENTS_PER_MIRRORING == 0);
                 switches += &format!("; SET ledgerline.force_resumption = {}", number % STATEMENTS_PER_RESUMING == 0);
+                switches +=
+                    &format!("; SET ledgerline.force_checkpoints = {}", number % STATEMENTS_PER_CHECKPOINTING == 0);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }

@@ -1,6 +1,7 @@
 //! Tests of what clients get from a healthy cluster, most of them by comparison with a real PostgreSQL.
 
 mod catalogs;
+mod checkpoints;
 mod clients;
 mod close;
 mod console;

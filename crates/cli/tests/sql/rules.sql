@@ -254,6 +254,12 @@ SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON least(x.hot, x.k) % 50 =
 SET ledgerline.force_replanning = on;
 -- does not fire: replanning
 SELECT count(*) FROM fact x JOIN fact y ON x.id = y.id;
+SET ledgerline.force_checkpoints = on;
+-- fires: checkpoints
+SELECT grp, count(*), sum(long.id) FROM long JOIN dim ON long.id % 150 = dim.id GROUP BY 1;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: checkpoints
+SELECT count(*), sum(id) FROM long WHERE random() < 2;
 SET ledgerline.broadcast = off;
 -- fires: null_key_filter
 SELECT max(x.id + y.k) FROM fact x JOIN fact y ON x.sparse = y.id;

@@ -63,6 +63,12 @@ async fn so_it_does_with_every_result_interrupted_and_resumed() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_aggregate_checkpointed_and_interrupted() {
+    let options = "-c ledgerline.force_checkpoints=on -c ledgerline.file_rows=50 -c ledgerline.grid_width=2";
+    run_scripts(3, 1, options).await;
+}
+
+#[tokio::test]
 async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
     run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
 }

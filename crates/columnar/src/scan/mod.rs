@@ -6,6 +6,7 @@
 //! one of the [`ranges`] of a column.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
+//! A long one may be cut into [`round`]s.
 
 mod cursor;
 mod dictionaries;
@@ -15,6 +16,7 @@ mod output;
 mod prune;
 mod ranges;
 mod reader;
+mod round;
 mod sample;
 mod selection;
 mod top_n;
@@ -38,6 +40,7 @@ use filter::Filter;
 use lookup::Lookup;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
+pub use round::{RoundEnd, ScanRound};
 pub use top_n::TopN;
 pub use totals::Total;
 
@@ -108,6 +111,9 @@ enum Origin<'a> {
 struct Queue {
     files: VecDeque<QueuedFile>,
     rows: u64,
+    round: Option<Arc<ScanRound>>,
+    /// Whether a morsel of that round has been taken.
+    has_begun: bool,
 }
 
 struct QueuedFile {
@@ -250,6 +256,7 @@ impl Scan {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
+        let Some(most_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
         let footer = Footer::load(file)?;
@@ -264,7 +271,7 @@ impl Scan {
         queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
-        let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
+        let blocks: Vec<u32> = left.drain(..left.len().min(most_blocks)).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };

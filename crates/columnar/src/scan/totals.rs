@@ -31,6 +31,10 @@ impl Scan {
     pub fn keep_totals(&self, wanted: Vec<Total>) -> Result<()> {
         self.totals.get_or_init(|| Totals { found: Mutex::new(vec![None; wanted.len()]), wanted });
         let queue = &mut *self.queue.lock();
+        // Files beyond the end of this round would be counted again in the next.
+        if queue.round.is_some() {
+            return Ok(());
+        }
         for queued in std::mem::take(&mut queue.files) {
             let file = &self.files[queued.position];
             let columns = file.summary.columns.get()?;

@@ -43,7 +43,7 @@ impl Executor {
     }
 
     pub async fn observe(&self, ObserveJob { query, scans }: ObserveJob) -> Option<Vec<NodeObservation>> {
-        let (run, plan) = self.jobs.get(query)?;
+        let (run, plan) = self.jobs.get(query).filter(|(run, _)| !run.is_between_rounds())?;
         self.observe_run(run, plan, scans).await.ok()
     }
 
@@ -68,11 +68,15 @@ impl Executor {
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
+        let checkpoints =
+            if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {
             Role::Segment { id, tables, load_folder } => {
                 (Site::Segment(id), Some(tables), Some(load_folder), None, None)
             }
-            Role::Coordinator { results, client_data } => (Site::Coordinator, None, None, Some(results), client_data),
+            Role::Coordinator { results, client_data, .. } => {
+                (Site::Coordinator, None, None, Some(results), client_data)
+            }
         };
         let memory = self.broker.account(minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
@@ -93,6 +97,7 @@ impl Executor {
             unhurried_motions: phases::unhurried_motions(&plan.root),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
+            motion_offset: 0.into(),
             memory,
             tables,
             load_folder,
@@ -101,7 +106,7 @@ impl Executor {
             rejected: Arc::default(),
             file_bytes: Arc::default(),
         };
-        let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data));
+        let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
         let unwanted = async {

@@ -86,7 +86,11 @@ impl Sizer {
     /// What `node` keeps between phases.
     fn held(&self, node: &Node, gang: Gang) -> MemoryNeed {
         let (bytes, to_spill) = match node.operator.properties().flow {
-            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Prefilter | Flow::Recursive => {
+            Flow::Spool(Gang::Coordinator)
+            | Flow::Breaker(BreakerKind::Checkpoint)
+            | Flow::Streaming
+            | Flow::Prefilter
+            | Flow::Recursive => {
                 return MemoryNeed::default();
             }
             Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
@@ -152,6 +156,7 @@ impl Sizer {
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }
+            | Operator::Checkpoint(_)
             | Operator::Values { .. }
             | Operator::ClientData
             | Operator::SplitFiles { .. }

@@ -16,5 +16,6 @@ mod pipeline;
 pub mod progress;
 mod recursive;
 mod reencode;
+mod rounds;
 mod run;
 mod scan_hints;

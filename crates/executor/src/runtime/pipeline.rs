@@ -18,9 +18,9 @@ use crate::operators::rowwise;
 use crate::operators::{aggregate, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
-use crate::runtime::recursive;
 use crate::runtime::reencode::Reencoding;
 use crate::runtime::run::{Prepared, Run};
+use crate::runtime::{recursive, rounds};
 use crate::stream::{self, Rows};
 use crate::worker::workers_for;
 
@@ -151,6 +151,7 @@ impl Run {
                 let sources: Vec<_> = positions(&node.columns, &scanned)?.iter().map(|&i| columns[i].1).collect();
                 spool.read(&sources, workers_for(spool.rows() as f64, width))
             }
+            Operator::Checkpoint(_) => Ok(vec![rounds::read_checkpoint(&self.checkpoints, node)?]),
             Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
             Operator::Motion(motion) => motion::receive(&self.local, node, motion, gang, expected_workers),
             Operator::OnlyOn(segment) => {
@@ -197,6 +198,10 @@ impl Run {
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
+        let round = self.round.lock().clone();
+        if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
+            scan.keep_round(round)?;
+        }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }

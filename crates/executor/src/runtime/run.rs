@@ -7,7 +7,9 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
+use columnar::ScanRound;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
@@ -17,6 +19,7 @@ use plan::logical::CteId;
 use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
 use tokio::sync::mpsc;
 
+use crate::checkpoints::Checkpoints;
 use crate::operator::{Breaker, Collective, Writer};
 use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
@@ -50,7 +53,13 @@ pub struct Run {
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
-    /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
+    pub began: Instant,
+    /// Only the coordinator's has any rows.
+    pub checkpoints: Arc<Checkpoints>,
+    /// While a checkpoint is filled in rounds: its driving scan, and the part of the table that this is to read now.
+    pub round: Mutex<Option<(NodeId, Arc<ScanRound>)>>,
+    /// The nodes beneath complete checkpoints, and beneath the probe sides of joins that have no build rows on any site.
+    /// They never run.
     skipped: Mutex<HashSet<NodeId>>,
     /// The standby motions that have turned out not to be needed. Their rows stay where they are.
     bypassed: Mutex<HashSet<MotionId>>,
@@ -64,6 +73,7 @@ impl Run {
         most_workers: usize,
         results: Option<mpsc::Sender<Batch>>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
+        checkpoints: Arc<Checkpoints>,
     ) -> Self {
         assert_eq!(results.is_some(), local.here == Site::Coordinator, "only the coordinator delivers results");
         Run {
@@ -73,6 +83,9 @@ impl Run {
             filters: Mutex::default(),
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
+            began: Instant::now(),
+            checkpoints,
+            round: Mutex::default(),
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
             most_workers,
@@ -91,6 +104,7 @@ impl Run {
     }
 
     pub async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
+        self.skip_complete_checkpoints(&plan.root);
         for phase in phases::of_plan(&plan.root) {
             self.run_phases(vec![phase]).await?;
             self.phases_done.fetch_add(1, Relaxed);
@@ -112,6 +126,10 @@ impl Run {
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
                 let width =
                     if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.most_workers) };
+                if let Sink::Breaker(node, BreakerKind::Checkpoint) = phase.sink {
+                    self.fill_checkpoint(node, width).await?;
+                    continue;
+                }
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if self.local.grid.contains(phase.gang, self.local.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;
@@ -127,6 +145,14 @@ impl Run {
             }
             Ok(())
         })
+    }
+
+    /// Sees to it that neither `node` nor anything beneath it runs.
+    pub fn skip(&self, node: &Node) {
+        node.visit(&mut |below| {
+            self.skipped.lock().insert(below.id);
+            self.prepared.lock().remove(&below.id);
+        });
     }
 
     pub fn is_skipped(&self, node: &Node) -> bool {
@@ -164,16 +190,13 @@ impl Run {
             matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
         if join::is_true_everywhere(&self.local, motion, !has_rows).await? {
             self.local.context.rules.record(Rule::ProbeSideSkipping);
-            node.inputs[0].visit(&mut |below| {
-                self.skipped.lock().insert(below.id);
-                self.prepared.lock().remove(&below.id);
-            });
+            self.skip(&node.inputs[0]);
         }
         Ok(())
     }
 
     /// Runs this site's senders and relays for the motions that flow into `node`, which `gang` runs.
-    fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
+    pub fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if self.is_skipped(node) {
                 return Ok(());
@@ -191,6 +214,10 @@ impl Run {
             }
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
+            }
+            // The next round needs its filters again.
+            if self.round.lock().is_some() {
+                return Ok(());
             }
             // Every scan that could use them has been opened by now. One that still runs ends with this phase.
             for made in node.operator.runtime_filters() {
@@ -241,6 +268,7 @@ impl Run {
                     BreakerKind::PiecewiseWindow => collective(window::piecewise_window(node, &setup)?),
                     BreakerKind::RangePartition => collective(ranges::partition::range_partition(node, &setup)?),
                     BreakerKind::Coarsen => collective(ranges::coarsen::coarsen(node, &setup)?),
+                    BreakerKind::Checkpoint => unreachable!("a checkpoint runs its own phase"),
                     BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
                 let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 
 use expr::Sleep;
 use interconnect::Streams;
 use memory::Account;
-use model::{Result, SegmentId, Site, SqlError};
+use model::{MotionId, Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::physical::{Node, NodeId, NodeMetrics};
@@ -28,6 +28,8 @@ pub struct SiteContext {
     /// The motions whose readers gain nothing by seeing some rows early.
     pub unhurried_motions: HashSet<NodeId>,
     pub streams: Streams,
+    /// See [`SiteContext::this_round`].
+    pub motion_offset: AtomicU16,
     pub tasks: Spawner,
     pub memory: Account,
     /// The coordinator has neither tables nor a load folder.
@@ -52,6 +54,11 @@ impl SiteContext {
     /// Returns the nodes' counters, in the order of their ids.
     pub fn metrics(&self) -> Vec<NodeMetrics> {
         self.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect()
+    }
+
+    /// The id under which a motion's rows travel now. It differs in each of a checkpoint's [`plan::Rounds`].
+    pub fn this_round(&self, motion: MotionId) -> MotionId {
+        MotionId(motion.0 + self.motion_offset.load(Relaxed))
     }
 
     pub fn setup(&self, node: &Node, workers: usize) -> Setup {

@@ -88,7 +88,7 @@ impl Cluster {
             tables: tables.clone(),
             load_folder: copy::LoadFolder { host: model::HostId(id), path: None },
         });
-        let roles = segments.chain([Role::Coordinator { results, client_data: None }]);
+        let roles = segments.chain([Role::Coordinator { results, client_data: None, checkpoints: Default::default() }]);
         let sites = self.processes.iter().zip(roles).map(|((executor, _), role)| executor.run(job.clone(), role));
         let collect = async {
             let mut batches = Vec::new();

@@ -303,7 +303,7 @@ fn needs_coordinator(aggregate: &Aggregate) -> bool {
 }
 
 /// Whether the result is the same in whatever order the rows come.
-fn is_repeatable(aggregate: &Aggregate) -> bool {
+pub fn is_repeatable(aggregate: &Aggregate) -> bool {
     use AggregateFunction::*;
     matches!(aggregate.function, Count | Sum | Min | Max | BitAnd | BitOr)
         && equal_means_same(aggregate.ty)

@@ -27,18 +27,18 @@ pub async fn all_gather(
     let here = local.segment()?.0;
     let parent = local.grid.parent(here).map(Site::Segment);
     let children: Vec<_> = local.grid.children(here).map(Site::Segment).collect();
-    let reports = receive(local, up, &children, own, held).await?;
+    let reports = receive_rows(local, up, &children, own, held).await?;
     let mut outcome = reports.map(|reports| combine(reports, parent.is_none())).transpose()?;
     if let Some(parent) = parent {
-        send(local, up, &[parent], outcome.take().as_ref()).await?;
-        outcome = receive(local, down, &[parent], Vec::new(), held).await?;
+        send_rows(local, up, &[parent], outcome.take().as_ref()).await?;
+        outcome = receive_rows(local, down, &[parent], Vec::new(), held).await?;
     }
-    send(local, down, &children, outcome.as_ref()).await?;
+    send_rows(local, down, &children, outcome.as_ref()).await?;
     held.require(outcome.as_ref().map_or(0, Batch::flat_bytes))?;
     Ok(outcome.filter(|outcome| outcome.rows() > 0))
 }
 
-async fn send(local: &SiteContext, channel: Channel, to: &[Site], rows: Option<&Batch>) -> Result<()> {
+pub async fn send_rows(local: &SiteContext, channel: Channel, to: &[Site], rows: Option<&Batch>) -> Result<()> {
     if to.is_empty() {
         return Ok(());
     }
@@ -50,7 +50,7 @@ async fn send(local: &SiteContext, channel: Channel, to: &[Site], rows: Option<&
 }
 
 /// Appends what these sites send to `batches`, and joins them.
-async fn receive(
+pub async fn receive_rows(
     local: &SiteContext,
     channel: Channel,
     from: &[Site],

@@ -12,6 +12,6 @@ mod receive;
 mod route;
 mod send;
 
-pub use all_gather::all_gather;
+pub use all_gather::{all_gather, receive_rows, send_rows};
 pub use receive::receive;
 pub use send::{relay, send};

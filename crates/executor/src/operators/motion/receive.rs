@@ -39,7 +39,7 @@ pub fn listen(
     senders: &[Site],
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let receiver = local.streams.receiver((motion.id, leg), senders);
+    let receiver = local.streams.receiver((local.this_round(motion.id), leg), senders);
     if let Routing::Gather { merge } = &motion.routing
         && is_merged(motion)
     {

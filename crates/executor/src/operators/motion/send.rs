@@ -131,7 +131,7 @@ async fn send_leg(
     let legs = if local.grid.has_relays() { 2 } else { 1 };
     let parts = if is_loading { 4 * legs } else { workers.len() };
     let outlet = Arc::new(Outlet {
-        sender: local.streams.sender((motion.id, leg), stops),
+        sender: local.streams.sender((local.this_round(motion.id), leg), stops),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
         narrows: matches!(payload, Payload::Rows(_))

@@ -1,0 +1,56 @@
+//! A long query that loses a host does only a part of its work again, and counts no row twice.
+
+use testbed::{Cluster, Processes, Session, eventually};
+
+use crate::LEDGERLINE;
+
+const ROWS: u64 = 400_000;
+/// It is always true, and keeps a query of `t` at work for some seconds.
+const SLOW: &str = "length(md5(repeat(hash, 200))) = 32";
+
+/// Returns the attempt that the query is in, and the rows of `t` that this has scanned.
+async fn progress(observer: &Session) -> Option<(u64, u64)> {
+    let sql = "SELECT attempt, rows FROM gp_stat_queries JOIN gp_stat_query_nodes USING (query_id)
+               WHERE query LIKE 'DECLARE%' AND operator LIKE '%Scan% t' AND rows IS NOT NULL";
+    let row = observer.rows(sql).await.pop()?;
+    let (attempt, rows) = row.split_once('|')?;
+    Some((attempt.parse().unwrap(), rows.parse().unwrap()))
+}
+
+/// Fails the host that has no coordinator once half of `t` has been read.
+async fn lose_a_host_halfway(settings: &str, query: &str, expected: &[&str], fail: impl Fn(&Processes)) {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    let session = cluster.connect().await;
+    let rows = format!("SELECT n, n % 1000 AS k, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
+    session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
+    session.run("CREATE TABLE d AS SELECT n AS k, n % 2 AS parity FROM generate_series(0, 999) n").await;
+    session.run(&format!("SET ledgerline.round_milliseconds = 20; {settings}")).await;
+    let observer = cluster.connect().await;
+    let host = cluster.status().await.on_host("h3");
+
+    // A held cursor waits for every segment's report.
+    let declare = format!("DECLARE c CURSOR WITH HOLD FOR {query}");
+    let failure = async {
+        eventually("half is read", async || progress(&observer).await.filter(|(_, rows)| *rows > ROWS / 2)).await;
+        fail(&host);
+    };
+    tokio::join!(session.run(&declare), failure);
+
+    assert_eq!(session.rows("FETCH ALL FROM c").await, expected);
+    let (attempt, rows_read_again) = progress(&observer).await.unwrap();
+    assert!(attempt > 1 && rows_read_again < ROWS * 9 / 10, "attempt {attempt} read {rows_read_again} rows");
+}
+
+#[tokio::test]
+async fn an_aggregate_keeps_its_rounds_when_a_host_is_killed() {
+    let query = format!("SELECT count(*), sum(n) FROM t WHERE {SLOW}");
+    lose_a_host_halfway("", &query, &["400000|80000200000"], Processes::kill).await;
+}
+
+#[tokio::test]
+async fn a_shuffled_join_keeps_its_rounds_when_a_host_is_paused() {
+    let settings = "SET ledgerline.force_motions = on; SET ledgerline.broadcast = off; SET ledgerline.grid_width = 2";
+    let query =
+        format!("SELECT parity, count(*), sum(n) FROM t LEFT JOIN d USING (k) WHERE {SLOW} GROUP BY 1 ORDER BY 1");
+    lose_a_host_halfway(settings, &query, &["0|200000|40000200000", "1|200000|40000000000"], Processes::pause).await;
+}

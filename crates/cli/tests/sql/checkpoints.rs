@@ -1,0 +1,57 @@
+//! Which plans may run in rounds, and that rounds which stop inside a file read each row once.
+
+use testbed::{Cluster, Session};
+
+use crate::LEDGERLINE;
+
+async fn runs_in_rounds(session: &Session, sql: &str) -> bool {
+    session.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Checkpoint in Rounds")
+}
+
+#[tokio::test]
+async fn rounds_change_no_answer_and_are_only_for_plans_whose_attempts_must_agree() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let rows = "SELECT n, n % 100 AS k, n::float8 AS x FROM generate_series(1, 60000) n";
+    session.run(&format!("CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
+    session.run("INSERT INTO t SELECT n + 60000, k, x FROM t WHERE n <= 900").await;
+    session.run("INSERT INTO t SELECT n + 70000, k, x FROM t WHERE n <= 900").await;
+    session.run("CREATE TABLE d AS SELECT n % 150 AS k, n::float8 AS x FROM generate_series(1, 300) n").await;
+
+    for sql in [
+        "SELECT count(*), max(n) FROM t WHERE n > 5",
+        "SELECT k % 3, sum(n), sum(x) FROM t WHERE n NOT BETWEEN 9000 AND 31000 GROUP BY 1 ORDER BY 1",
+        "SELECT count(*), sum(n + d.x) FROM t JOIN d USING (k)",
+        "SELECT count(*), sum(n) FROM t WHERE NOT EXISTS (SELECT FROM d WHERE d.k = t.n)",
+    ] {
+        assert!(!runs_in_rounds(&session, sql).await, "{sql}");
+        let expected = session.rows(sql).await;
+        for settings in ["", "SET ledgerline.force_spill = on", "SET ledgerline.force_motions = on"] {
+            session.run(&format!("SET ledgerline.force_checkpoints = on; {settings}")).await;
+            assert!(runs_in_rounds(&session, sql).await, "{sql}");
+            assert_eq!(session.rows(sql).await, expected, "{settings}; {sql}");
+            session.run("RESET ALL").await;
+        }
+    }
+
+    session.run("SET ledgerline.force_checkpoints = on").await;
+    for sql in [
+        "SELECT sum(n) FROM t WHERE k IN (SELECT k FROM d LIMIT 5)",
+        "SELECT sum(n) FROM t JOIN (SELECT row_number() OVER (ORDER BY k) AS k, x FROM d) d ON d.k = t.k AND d.x < t.x",
+        "SELECT sum(n) FROM t WHERE x < (SELECT sum(x) FROM d WHERE k IN (SELECT k FROM d LIMIT 5))",
+        "SELECT sum(n + d.x) FROM t FULL JOIN d USING (k)",
+        "SELECT sum(n) FROM t WHERE random() < 0.5",
+    ] {
+        assert!(!runs_in_rounds(&session, sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_query_with_far_more_groups_than_expected_gives_up_its_checkpoint() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 3000) n").await;
+    session.run("SET ledgerline.force_checkpoints = on; SET ledgerline.force_motions = on").await;
+    let groups = "SELECT n * 1000 + i FROM t, generate_series(1, 1000 + n * 0) i GROUP BY 1";
+    assert_eq!(session.value(&format!("SELECT count(*) FROM ({groups}) g")).await, "3000000");
+}

@@ -1,0 +1,97 @@
+//! Lets a scan stop between morsels, and another go on from there, on either copy of the segment.
+//!
+//! Invariant: a scan that has stopped has handed out exactly the blocks from its start up to its stop, bar those that
+//! cannot have a wanted row.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use model::{Result, SqlError};
+use plan::ScanPosition;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{MORSEL_BLOCKS, Queue, Scan, rows_of};
+use crate::footer::Footer;
+
+/// The part of a table that one scan is to read. It has at least one morsel, unless it starts at the end.
+pub struct ScanRound {
+    start: ScanPosition,
+    end: RoundEnd,
+    stop: OnceLock<(ScanPosition, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RoundEnd {
+    WithTheTable,
+    At(Instant),
+    /// For tests.
+    AfterOneBlock,
+}
+
+impl ScanRound {
+    pub fn new(start: ScanPosition, end: RoundEnd) -> Arc<Self> {
+        Arc::new(Self { start, end, stop: OnceLock::new() })
+    }
+
+    /// Where and when the scan refused its cursors more rows, if it has.
+    pub fn stop(&self) -> Option<(ScanPosition, Instant)> {
+        self.stop.get().copied()
+    }
+}
+
+impl Scan {
+    /// Restricts the scan to one round. No cursor may have started.
+    pub fn keep_round(&self, round: Arc<ScanRound>) -> Result<()> {
+        let start = round.start;
+        if ![ScanPosition::START, ScanPosition::END].contains(&start) && start.listing != self.listing() {
+            return Err(SqlError::interrupted("a segment's copies list the files of a table differently")
+                .retry(model::Retry::WithoutCheckpoints));
+        }
+        let queue = &mut *self.queue.lock();
+        queue.round = Some(round);
+        while let Some(queued) = queue.files.pop_front_if(|queued| queued.position < start.file as usize) {
+            self.give_up(queue, queued.rows);
+        }
+        let is_partly_read = |position| start.block > 0 && position == start.file as usize;
+        let Some(queued) = queue.files.front_mut().filter(|queued| is_partly_read(queued.position)) else {
+            return Ok(());
+        };
+        let file = &self.files[queued.position];
+        let footer = Footer::load(file)?;
+        let mut blocks = self.possible_blocks(&footer, &self.stored_positions(file)?);
+        blocks.retain(|block| *block >= start.block);
+        let rows_before = std::mem::replace(&mut queued.rows, rows_of(&footer, &blocks));
+        queued.blocks = Some(blocks.into());
+        let skipped = rows_before - queued.rows;
+        self.give_up(queue, skipped);
+        Ok(())
+    }
+
+    /// Returns the most blocks that the next morsel may have, or `None` if the round is over.
+    pub(super) fn next_morsel_blocks(&self, queue: &mut Queue) -> Option<usize> {
+        let (Some(round), Some(queued)) = (&queue.round, queue.files.front()) else { return Some(MORSEL_BLOCKS) };
+        assert!(self.top_n.get().is_none(), "a scan in rounds reads its blocks in their stored order");
+        let (is_due, most_blocks) = match round.end {
+            RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
+            RoundEnd::At(deadline) => (Instant::now() >= deadline, MORSEL_BLOCKS),
+            RoundEnd::AfterOneBlock => (true, 1),
+        };
+        if !(std::mem::replace(&mut queue.has_begun, true) && is_due) {
+            return Some(most_blocks);
+        }
+        let block = queued.blocks.iter().flatten().next().copied().unwrap_or(0);
+        let position = || ScanPosition { file: queued.position as u32, block, listing: self.listing() };
+        round.stop.get_or_init(|| (position(), Instant::now()));
+        None
+    }
+
+    fn listing(&self) -> u64 {
+        let mut digest = Xxh3::new();
+        for file in self.files.iter() {
+            for part in [file.summary.bytes, file.summary.footer.checksum.into(), file.live_rows()] {
+                digest.update(&part.to_le_bytes());
+            }
+        }
+        digest.digest()
+    }
+}
