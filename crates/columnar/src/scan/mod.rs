@@ -112,8 +112,8 @@ struct Queue {
     files: VecDeque<QueuedFile>,
     rows: u64,
     round: Option<Arc<ScanRound>>,
-    /// Whether a morsel of that round has been taken.
-    has_begun: bool,
+    /// About how many blocks of that round have been handed out.
+    round_blocks: usize,
 }
 
 struct QueuedFile {

@@ -13,10 +13,14 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{MORSEL_BLOCKS, Queue, Scan, rows_of};
 use crate::footer::Footer;
 
+/// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
+const FEWEST_MORSELS_TO_COME: usize = 16;
+
 /// The part of a table that one scan is to read. It has at least one morsel, unless it starts at the end.
 pub struct ScanRound {
     start: ScanPosition,
     end: RoundEnd,
+    began: Instant,
     stop: OnceLock<(ScanPosition, Instant)>,
 }
 
@@ -30,7 +34,7 @@ pub enum RoundEnd {
 
 impl ScanRound {
     pub fn new(start: ScanPosition, end: RoundEnd) -> Arc<Self> {
-        Arc::new(Self { start, end, stop: OnceLock::new() })
+        Arc::new(Self { start, end, began: Instant::now(), stop: OnceLock::new() })
     }
 
     /// Where and when the scan refused its cursors more rows, if it has.
@@ -71,17 +75,23 @@ impl Scan {
     pub(super) fn next_morsel_blocks(&self, queue: &mut Queue) -> Option<usize> {
         let (Some(round), Some(queued)) = (&queue.round, queue.files.front()) else { return Some(MORSEL_BLOCKS) };
         assert!(self.top_n.get().is_none(), "a scan in rounds reads its blocks in their stored order");
+        let now = Instant::now();
         let (is_due, most_blocks) = match round.end {
             RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
-            RoundEnd::At(deadline) => (Instant::now() >= deadline, MORSEL_BLOCKS),
+            RoundEnd::At(deadline) => {
+                // Morsels shrink towards the deadline, so that the workers finish together however costly a row is.
+                let blocks_to_come = queue.round_blocks as f64 * (deadline - now).div_duration_f64(now - round.began);
+                (now >= deadline, (blocks_to_come as usize / FEWEST_MORSELS_TO_COME).clamp(1, MORSEL_BLOCKS))
+            }
             RoundEnd::AfterOneBlock => (true, 1),
         };
-        if !(std::mem::replace(&mut queue.has_begun, true) && is_due) {
+        if !is_due || queue.round_blocks == 0 {
+            queue.round_blocks += most_blocks;
             return Some(most_blocks);
         }
         let block = queued.blocks.iter().flatten().next().copied().unwrap_or(0);
         let position = || ScanPosition { file: queued.position as u32, block, listing: self.listing() };
-        round.stop.get_or_init(|| (position(), Instant::now()));
+        round.stop.get_or_init(|| (position(), now));
         None
     }
 

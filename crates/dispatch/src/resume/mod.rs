@@ -21,13 +21,13 @@ mod tests;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::{Account, Reservation, SpillFile, SpillWriter};
-use model::batch::{BATCH_ROWS, comparable};
+use memory::{Account, Reservation, SpillFile};
+use model::batch::comparable;
 use model::{Batch, Result, Retry, SqlError};
 
 use fingerprint::{Digest, Fingerprint};
 pub(crate) use order::expose_sort_keys;
-use subtract::{Setup, Subtraction};
+use subtract::{BufferedWriter, Setup, Subtraction};
 
 /// So many bytes of rows are kept as they are, so that a small result is never fingerprinted.
 const DEFERRED_BYTES: usize = 1 << 20;
@@ -58,8 +58,7 @@ struct SortKeys {
 struct FingerprintLog {
     /// There is one for each time that the log has been read.
     files: Vec<SpillFile>,
-    writer: Option<SpillWriter>,
-    buffer: Vec<Fingerprint>,
+    writer: Option<BufferedWriter>,
 }
 
 impl SentRows {
@@ -104,10 +103,7 @@ impl SentRows {
                 self.peers = FingerprintLog::default();
             }
             self.all.add(peers);
-            self.peers.buffer.extend(peers);
-            if self.peers.buffer.len() >= BATCH_ROWS {
-                self.peers.flush(&self.setup)?;
-            }
+            self.peers.append(peers, &self.setup.memory)?;
         }
         self.deferred_memory.require(0)
     }
@@ -121,26 +117,23 @@ impl SentRows {
             setup: self.setup.clone(),
             before_peers: self.before_peers,
             last_key,
-            peers: self.peers.read(&self.setup)?,
+            peers: self.peers.read()?,
         };
         Ok(stream::once(catch_up.run(run)).try_flatten().boxed())
     }
 }
 
 impl FingerprintLog {
-    fn flush(&mut self, setup: &Setup) -> Result<()> {
+    fn append(&mut self, fingerprints: &[Fingerprint], memory: &Account) -> Result<()> {
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            none => none.insert(setup.memory.spill()?),
+            none => none.insert(BufferedWriter::new(memory)?),
         };
-        setup.write(writer, &subtract::batch_of(&std::mem::take(&mut self.buffer)))
+        writer.write(subtract::batch_of(fingerprints))
     }
 
-    fn read(&mut self, setup: &Setup) -> Result<Vec<SpillFile>> {
-        if !self.buffer.is_empty() {
-            self.flush(setup)?;
-        }
-        self.files.extend(self.writer.take().map(SpillWriter::finish));
+    fn read(&mut self) -> Result<Vec<SpillFile>> {
+        self.files.extend(self.writer.take().map(BufferedWriter::finish).transpose()?);
         Ok(self.files.clone())
     }
 }
@@ -154,7 +147,10 @@ impl SortKeys {
 
     /// Finds the first row whose keys pass a test, which those of all later rows must pass too.
     fn first_where(&self, batch: &Batch, test: impl Fn(Fingerprint) -> bool) -> Result<usize> {
-        let mut range = 0..batch.rows();
+        if test(self.of_row(batch, 0)?) {
+            return Ok(0);
+        }
+        let mut range = 1..batch.rows();
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
             range = if test(self.of_row(batch, middle)?) { range.start..middle } else { middle + 1..range.end };
@@ -196,14 +192,14 @@ impl CatchUp {
         }
         let mut unsent = subtraction.finish().await?;
         if let Some(batch) = after_peers {
-            setup.write(&mut unsent, &batch)?;
+            unsent.write(batch)?;
         }
-        Ok(read_back(&unsent.finish(), setup.memory).chain(run).boxed())
+        Ok(read_back(&unsent.finish()?, setup.memory).chain(run).boxed())
     }
 }
 
 /// Reads a file without keeping its thread from other tasks.
-pub(crate) fn read_back<'a>(file: &SpillFile, memory: Account) -> Batches<'a> {
+fn read_back<'a>(file: &SpillFile, memory: Account) -> Batches<'a> {
     let mut reader = file.reader();
     let batches = stream::iter(std::iter::from_fn(move || memory.step(|| reader.next())));
     batches.then(|batch| futures::FutureExt::map(tokio::task::yield_now(), |()| batch)).boxed()

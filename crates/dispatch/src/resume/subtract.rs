@@ -3,13 +3,14 @@
 //! If the fingerprints of the sent rows fit in memory, each new row is looked up as it comes. Otherwise the new rows go
 //! to disk, and at their end both sides are partitioned by fingerprint until each part fits, as in a Grace hash join.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, Decimal128Array, UInt32Array};
 use arrow::datatypes::Decimal128Type;
+use foldhash::HashMap;
 use memory::{Account, Reservation, SpillFile, SpillWriter};
+use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 use tokio::task::yield_now;
 
@@ -22,6 +23,7 @@ pub(super) const MOST_IN_MEMORY: usize = 7 << 18;
 pub(super) const LEAST_IN_MEMORY: usize = 32;
 /// What a fingerprint may take while its table grows.
 const ENTRY_BYTES: usize = 64;
+const BUFFER_BYTES: usize = 256 << 10;
 const FAN_OUT_BITS: u32 = 4;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
 
@@ -39,7 +41,7 @@ pub(super) struct Subtraction {
     /// `None` if they do not fit in memory.
     unmatched: Option<Unmatched>,
     /// The rows that have not been sent, or without `unmatched` all rows.
-    held: SpillWriter,
+    held: BufferedWriter,
 }
 
 /// How many of the sent rows with each fingerprint have not come again yet.
@@ -60,13 +62,13 @@ fn fingerprints_in(batch: &Batch) -> Vec<Fingerprint> {
 impl Subtraction {
     pub(super) async fn new(sent: Vec<SpillFile>, setup: Setup) -> Result<Self> {
         let unmatched = Unmatched::load(&sent, &setup).await?;
-        Ok(Self { held: setup.memory.spill()?, setup, sent, unmatched })
+        Ok(Self { held: BufferedWriter::new(&setup.memory)?, setup, sent, unmatched })
     }
 
     pub(super) fn push(&mut self, batch: &Batch) -> Result<()> {
         match &mut self.unmatched {
             Some(unmatched) => unmatched.keep_others(batch, &mut self.held, &self.setup),
-            None => self.setup.write(&mut self.held, batch),
+            None => self.held.write(batch.clone()),
         }
     }
 
@@ -76,13 +78,13 @@ impl Subtraction {
     }
 
     /// Returns a file of the rows that have not been sent, to which more may be added. Fails if a sent row has not come.
-    pub(super) async fn finish(self) -> Result<SpillWriter> {
+    pub(super) async fn finish(self) -> Result<BufferedWriter> {
         if self.unmatched.is_some() {
             return if self.is_complete() { Ok(self.held) } else { Err(diverged()) };
         }
         let Self { setup, sent, held, .. } = self;
-        let mut unsent = setup.memory.spill()?;
-        let mut parts = vec![(sent, held.finish(), 0)];
+        let mut unsent = BufferedWriter::new(&setup.memory)?;
+        let mut parts = vec![(sent, held.finish()?, 0)];
         while let Some((sent, rows, depth)) = parts.pop() {
             let Some(mut unmatched) = Unmatched::load(&sent, &setup).await? else {
                 let sent = partition(&sent, depth, &setup, |batch| Ok(fingerprints_in(batch))).await?;
@@ -103,16 +105,49 @@ impl Subtraction {
     }
 }
 
-impl Setup {
-    pub(super) fn write(&self, file: &mut SpillWriter, batch: &Batch) -> Result<()> {
-        if batch.rows() == 0 { Ok(()) } else { self.memory.step(|| file.write(batch)) }
+/// Writes a spill file, and joins small batches on the way.
+pub(super) struct BufferedWriter {
+    file: SpillWriter,
+    pending: Vec<Batch>,
+    pending_rows: usize,
+    pending_memory: Reservation,
+    memory: Account,
+}
+
+impl BufferedWriter {
+    pub(super) fn new(memory: &Account) -> Result<Self> {
+        let pending_memory = memory.reservation();
+        Ok(Self { file: memory.spill()?, pending: Vec::new(), pending_rows: 0, pending_memory, memory: memory.clone() })
+    }
+
+    pub(super) fn write(&mut self, batch: Batch) -> Result<()> {
+        if batch.rows() == 0 {
+            return Ok(());
+        }
+        let bytes = self.pending_memory.size() + batch.held_bytes();
+        self.pending_rows += batch.rows();
+        self.pending.push(batch);
+        let may_wait = self.pending_rows < BATCH_ROWS && bytes < BUFFER_BYTES && self.pending_memory.try_resize(bytes);
+        if may_wait { Ok(()) } else { self.flush() }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.pending_rows) > 0 {
+            let batch = Batch::concat(&std::mem::take(&mut self.pending))?;
+            self.memory.step(|| self.file.write(&batch))?;
+        }
+        self.pending_memory.require(0)
+    }
+
+    pub(super) fn finish(mut self) -> Result<SpillFile> {
+        self.flush().map(|()| self.file.finish())
     }
 }
 
 impl Unmatched {
     /// Returns `None` if they do not fit.
     async fn load(sent: &[SpillFile], setup: &Setup) -> Result<Option<Self>> {
-        let mut loaded = Self { counts: HashMap::new(), memory: setup.memory.reservation() };
+        let mut loaded = Self { counts: HashMap::default(), memory: setup.memory.reservation() };
         for file in sent {
             let mut reader = file.reader();
             while let Some(batch) = setup.memory.step(|| reader.next()) {
@@ -134,7 +169,7 @@ impl Unmatched {
     }
 
     /// Matches each row with one sent row if it can, and writes the other rows to `unsent`.
-    fn keep_others(&mut self, batch: &Batch, unsent: &mut SpillWriter, setup: &Setup) -> Result<()> {
+    fn keep_others(&mut self, batch: &Batch, unsent: &mut BufferedWriter, setup: &Setup) -> Result<()> {
         let is_unsent = |fingerprint| {
             let Entry::Occupied(mut count) = self.counts.entry(fingerprint) else { return true };
             *count.get_mut() -= 1;
@@ -144,7 +179,7 @@ impl Unmatched {
             false
         };
         let keep: Vec<bool> = fingerprint::of_rows(batch, setup.seed)?.into_iter().map(is_unsent).collect();
-        setup.write(unsent, &batch.filter(&BooleanArray::from(keep))?)
+        unsent.write(batch.filter(&BooleanArray::from(keep))?)
     }
 }
 
@@ -156,7 +191,7 @@ async fn partition(
     fingerprints_of: impl Fn(&Batch) -> Result<Vec<Fingerprint>>,
 ) -> Result<Vec<SpillFile>> {
     assert!(depth < Fingerprint::BITS / FAN_OUT_BITS, "equal fingerprints take one entry, and so fit in memory");
-    let mut parts = (0..FAN_OUT).map(|_| setup.memory.spill()).collect::<Result<Vec<_>>>()?;
+    let mut parts = (0..FAN_OUT).map(|_| BufferedWriter::new(&setup.memory)).collect::<Result<Vec<_>>>()?;
     for file in files {
         let mut reader = file.reader();
         while let Some(batch) = setup.memory.step(|| reader.next()) {
@@ -166,10 +201,10 @@ async fn partition(
                 positions[(fingerprint >> (depth * FAN_OUT_BITS)) as usize % FAN_OUT].push(row);
             }
             for (part, positions) in parts.iter_mut().zip(positions) {
-                setup.write(part, &batch.take(&UInt32Array::from(positions))?)?;
+                part.write(batch.take(&UInt32Array::from(positions))?)?;
             }
             yield_now().await;
         }
     }
-    Ok(parts.into_iter().map(SpillWriter::finish).collect())
+    parts.into_iter().map(BufferedWriter::finish).collect()
 }

@@ -32,7 +32,7 @@ use crate::stream::{self, Rows};
 /// A round scans for at least the time so far divided by this, so that a query of hours has only tens of them ...
 const ELAPSED_DIVISOR: u32 = 12;
 /// ... and for this many times as long as the last one took to drain, in which about half of the workers were idle ...
-const DRAIN_FACTOR: f64 = 20.0;
+const DRAIN_FACTOR: f64 = 40.0;
 /// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
 const LEAST_ELAPSED_DIVISOR: u32 = 3;
 const MOST_ROUNDS: u16 = 200;
