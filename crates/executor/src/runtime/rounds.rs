@@ -11,7 +11,6 @@
 //! Invariant: all sites go through the same rounds, since they decide by the same reports.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use columnar::{RoundEnd, ScanRound};
@@ -95,7 +94,7 @@ impl Run {
             };
             let scan = ScanRound::new(start, end);
             *self.round.lock() = Some((rounds.scan, scan.clone()));
-            self.local.motion_offset.store(round * rounds.motion_stride, Relaxed);
+            self.local.streams.set_motion_offset(round * rounds.motion_stride);
             self.prepared.lock().extend(builds.iter().cloned());
             if round == last_round {
                 // A partitioned join frees its table early.
@@ -112,7 +111,7 @@ impl Run {
         }
         assert!(is_at_end(&positions), "the last round reads to the end of the table");
         *self.round.lock() = None;
-        self.local.motion_offset.store(0, Relaxed);
+        self.local.streams.set_motion_offset(0);
         for node in path {
             self.prepared.lock().remove(&node.id);
             self.filters.lock().retain(|id, _| node.operator.runtime_filters().iter().all(|filter| filter.id != *id));
@@ -166,12 +165,11 @@ impl Run {
     async fn exchange_reports(&self, node: &Node, rounds: &Rounds, own: Report) -> Result<Vec<Report>> {
         let local = &self.local;
         let head = Site::Segment(local.grid.head());
-        let to_coordinator = (local.this_round(rounds.report), Leg::First);
+        let to_coordinator = (rounds.report, Leg::First);
         let mut held = local.meter(node).memory.reservation();
         let all = if let Site::Segment(segment) = local.here {
             let own = vec![own.to_row(segment.0)];
-            let exchange = local.this_round(rounds.exchange);
-            let all = motion::all_gather(local, exchange, own, &mut held, |reports, _| Ok(reports)).await?;
+            let all = motion::all_gather(local, rounds.exchange, own, &mut held, |reports, _| Ok(reports)).await?;
             if local.here == head {
                 motion::send_rows(local, to_coordinator, &[Site::Coordinator], all.as_ref()).await?;
             }
