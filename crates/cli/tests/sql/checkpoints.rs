@@ -50,8 +50,10 @@ async fn rounds_change_no_answer_and_are_only_for_plans_whose_attempts_must_agre
 async fn a_query_with_far_more_groups_than_expected_gives_up_its_checkpoint() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let session = cluster.connect().await;
-    session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 3000) n").await;
+    session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 300) n").await;
     session.run("SET ledgerline.force_checkpoints = on; SET ledgerline.force_motions = on").await;
     let groups = "SELECT n * 1000 + i FROM t, generate_series(1, 1000 + n * 0) i GROUP BY 1";
-    assert_eq!(session.value(&format!("SELECT count(*) FROM ({groups}) g")).await, "3000000");
+    assert_eq!(session.value(&format!("SELECT count(*) FROM ({groups}) g")).await, "300000");
+    assert!(runs_in_rounds(&session, groups).await);
+    assert!(!runs_in_rounds(&session, &format!("ANALYZE {groups}")).await);
 }

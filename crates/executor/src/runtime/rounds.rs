@@ -36,7 +36,7 @@ const DRAIN_FACTOR: f64 = 40.0;
 const LEAST_ELAPSED_DIVISOR: u32 = 3;
 const MOST_ROUNDS: u16 = 200;
 const MOST_FORCED_ROUNDS: u16 = 5;
-/// A detour may have this many rows, and one more for each microsecond that its job has run.
+/// A round of a detour may have this many rows, and one more for each microsecond that its job has run.
 const FREE_DETOUR_ROWS: u64 = 100_000;
 
 /// What a segment says at the end of a round.
@@ -137,7 +137,7 @@ impl Run {
             let mut count = 0;
             while let Some(batch) = rows.try_next().await? {
                 count += batch.rows() as u64;
-                if checkpoint.is_detour && count > FREE_DETOUR_ROWS + self.began.elapsed().as_micros() as u64 {
+                if checkpoint.is_detour && count > self.most_detour_rows(checkpoint) {
                     return Err(SqlError::interrupted("a checkpoint has far more rows than were expected")
                         .retry(Retry::WithoutCheckpoints));
                 }
@@ -146,6 +146,10 @@ impl Run {
             Ok(file.finish())
         };
         Ok(Some(try_join(feeders, store).await?.1))
+    }
+
+    fn most_detour_rows(&self, checkpoint: &Checkpoint) -> u64 {
+        FREE_DETOUR_ROWS + if checkpoint.is_forced { 0 } else { self.began.elapsed().as_micros() as u64 }
     }
 
     fn report(&self, rounds: &Rounds, scan: &ScanRound, width: usize) -> Report {
