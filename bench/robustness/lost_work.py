@@ -16,6 +16,7 @@ import tempfile
 import threading
 import time
 import zlib
+from collections import namedtuple
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -34,9 +35,9 @@ CREATE TABLE dim AS SELECT n AS id, n % 10 AS kind FROM generate_series(0, {keys
 """
 # `repeated` is the fact table so many times over, so that a query can be long without a large disk.
 QUERIES = {
-    "scan": "SELECT amount % 10, count(*), sum((id + i) * amount % 7) FROM repeated GROUP BY 1 ORDER BY 1",
+    "scan": "SELECT amount % 10, count(*), sum((id + i) * amount % 7) FROM {repeated} f GROUP BY 1 ORDER BY 1",
     "costly_function": "SELECT count(*), max(md5(repeat(id::text, {times}))) FROM fact WHERE a % 4 = 0",
-    "three_shuffles": """SELECT x.kind, y.kind, z.kind, count(*), sum(amount) FROM repeated f
+    "three_shuffles": """SELECT x.kind, y.kind, z.kind, count(*), sum(amount) FROM {repeated} f
         JOIN dim x ON x.id = f.a + i JOIN dim y ON y.id = f.b + i JOIN dim z ON z.id = f.c + i GROUP BY 1, 2, 3 ORDER BY 1, 2, 3""",
     "large_builds": """SELECT count(*), sum(x.amount + y.amount) FROM fact f
         JOIN fact x ON x.id = f.id * 7919 % {rows} JOIN fact y ON y.id = f.id * 104729 % {rows}""",
@@ -45,11 +46,12 @@ QUERIES = {
 }
 
 
+Run = namedtuple("Run", "outcome waited used scanned")
+
+
 def statement(args, name):
     times = max(1, args.times // 16) if name == "three_shuffles" else args.times
-    repeated = f"(SELECT * FROM fact, generate_series(1, {times}) i)"
-    sql = re.sub(r"repeated( f)?", lambda found: f"{repeated} f", QUERIES[name])
-    return sql.format(**vars(args))
+    return QUERIES[name].format(repeated=f"(SELECT * FROM fact, generate_series(1, {times}) i)", **vars(args))
 
 
 def answer(connection, sql):
@@ -72,8 +74,17 @@ def processor_seconds(rig):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
+def rows_scanned(rig, pid):
+    """Of the fact table, in the latest attempt at a session's latest query."""
+    sql = """SELECT sum(rows) FROM gp_stat_query_nodes WHERE operator LIKE '%%Scan on fact%%'
+        AND query_id = (SELECT max(query_id) FROM gp_stat_queries WHERE pid = %s)"""
+    with psycopg.connect(rig.dsn, autocommit=True) as connection:
+        return int(connection.execute(sql, [pid]).fetchone()[0] or 0)
+
+
 def run(rig, sql, is_on, fault=None, after=0):
-    """Returns the answer or the SQLSTATE, the seconds that the client waited, and the cluster's processor seconds."""
+    """Returns the answer or the SQLSTATE, the seconds that the client waited, the cluster's processor seconds, and the rows
+    that were scanned before the fault and in the last attempt."""
     with psycopg.connect(rig.dsn, autocommit=True) as connection, ExitStack() as failure:
         connection.execute("SET ledgerline.broadcast = off" + ("" if is_on else f"; {OFF}"))
         pairs = [pair for other in HOSTS if other != VICTIM for pair in ((VICTIM, other), (other, VICTIM))]
@@ -83,7 +94,14 @@ def run(rig, sql, is_on, fault=None, after=0):
             "pause": lambda: failure.enter_context(paused(*rig.pids(VICTIM))),
             "cut": lambda: failure.enter_context(rig.cut(pairs)),
         }
-        strike = threading.Timer(after, strikes[fault])
+        pid = connection.info.backend_pid
+        scanned = []
+
+        def count_and_strike():
+            scanned.append(rows_scanned(rig, pid) if fault else 0)
+            strikes[fault]()
+
+        strike = threading.Timer(after, count_and_strike)
         used = processor_seconds(rig)
         began = time.monotonic()
         strike.start()
@@ -94,10 +112,11 @@ def run(rig, sql, is_on, fault=None, after=0):
         waited = time.monotonic() - began
         used = processor_seconds(rig) - used
         strike.join()
+        scanned.append(rows_scanned(rig, pid))
     if fault:
         rig.start(VICTIM)
         rig.await_health()
-    return outcome, waited, used
+    return Run(outcome, waited, used, sum(scanned))
 
 
 def measure(args, rig, name):
@@ -105,22 +124,22 @@ def measure(args, rig, name):
     calm = {False: [], True: []}
     for is_on in [False, True] * args.repeats:
         calm[is_on].append(run(rig, sql, is_on))
-    expected = calm[False][0][0]
-    is_right = not isinstance(expected, str) and all(outcome == expected for runs in calm.values() for outcome, *_ in runs)
+    usual = calm[False] + calm[True]
+    expected = usual[0].outcome
+    is_right = not isinstance(expected, str) and all(it.outcome == expected for it in usual)
     for is_on, runs in calm.items():
-        waits = " ".join(f"{waited:.1f}" for _, waited, _ in runs)
-        uses = " ".join(f"{used:.1f}" for *_, used in runs)
+        waits = " ".join(f"{it.waited:.1f}" for it in runs)
+        uses = " ".join(f"{it.used:.1f}" for it in runs)
         print(f"{name}, {'on' if is_on else 'off'}, no fault: {waits} s; processor {uses} s", flush=True)
-    usual = statistics.median(waited for runs in calm.values() for _, waited, _ in runs)
-    usual_use = statistics.median(used for runs in calm.values() for *_, used in runs)
+    usual_wait = statistics.median(it.waited for it in usual)
     for fault in filter(None, args.faults.split(",")):
         is_on = not fault.endswith("-off")
-        outcome, waited, used = run(rig, sql, is_on, fault.removesuffix("-off"), 0.8 * usual)
-        verdict = "right" if outcome == expected else f"error {outcome}" if isinstance(outcome, str) else "WRONG"
-        is_right &= outcome == expected or outcome == "40001" and not is_on
-        # A killed process takes its count with it.
-        work = "" if fault.startswith("kill") else f"; processor {used / usual_use:.2f} times"
-        print(f"{name}, {fault}: {waited:.1f} s, {waited / usual:.2f} times the usual{work}; {verdict}", flush=True)
+        hit = run(rig, sql, is_on, fault.removesuffix("-off"), 0.8 * usual_wait)
+        verdict = "right" if hit.outcome == expected else f"error {hit.outcome}" if isinstance(hit.outcome, str) else "WRONG"
+        is_right &= hit.outcome == expected or hit.outcome == "40001" and not is_on
+        scanned = hit.scanned / max(1, *(it.scanned for it in usual))
+        ratios = f"{hit.waited / usual_wait:.2f} times the usual time, {scanned:.2f} times the rows"
+        print(f"{name}, {fault}: {hit.waited:.1f} s, {ratios}; {verdict}", flush=True)
     return is_right
 
 

@@ -33,7 +33,7 @@ const ELAPSED_DIVISOR: u32 = 12;
 /// ... and for this many times as long as the last one took to drain, in which about half of the workers were idle ...
 const DRAIN_FACTOR: f64 = 40.0;
 /// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
-const LEAST_ELAPSED_DIVISOR: u32 = 3;
+const LEAST_ELAPSED_DIVISOR: u32 = 6;
 const MOST_ROUNDS: u16 = 200;
 const MOST_FORCED_ROUNDS: u16 = 5;
 /// A round of a detour may have this many rows, and one more for each microsecond that its job has run.
