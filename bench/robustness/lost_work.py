@@ -36,7 +36,7 @@ CREATE TABLE dim AS SELECT n AS id, n % 10 AS kind FROM generate_series(0, {keys
 # `repeated` is the fact table so many times over, so that a query can be long without a large disk.
 QUERIES = {
     "scan": "SELECT amount % 10, count(*), sum((id + i) * amount % 7) FROM {repeated} f GROUP BY 1 ORDER BY 1",
-    "costly_function": "SELECT count(*), max(md5(repeat(id::text, {times}))) FROM fact WHERE a % 4 = 0",
+    "costly_function": "SELECT count(*), max(md5(repeat(id::text, {times}))) FROM fact",
     "three_shuffles": """SELECT x.kind, y.kind, z.kind, count(*), sum(amount) FROM {repeated} f
         JOIN dim x ON x.id = f.a + i JOIN dim y ON y.id = f.b + i JOIN dim z ON z.id = f.c + i GROUP BY 1, 2, 3 ORDER BY 1, 2, 3""",
     "large_builds": """SELECT count(*), sum(x.amount + y.amount) FROM fact f

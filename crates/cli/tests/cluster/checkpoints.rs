@@ -47,6 +47,13 @@ async fn an_aggregate_keeps_its_rounds_when_a_host_is_killed() {
     lose_a_host_halfway("", &query, &["400000|80000200000"], Processes::kill).await;
 }
 
+/// The other hosts send their rows for a round that never ends.
+#[tokio::test]
+async fn a_half_sent_round_is_not_counted() {
+    let query = format!("SELECT count(*), sum(n) FROM t WHERE {SLOW}");
+    lose_a_host_halfway("", &query, &["400000|80000200000"], Processes::pause).await;
+}
+
 #[tokio::test]
 async fn a_shuffled_join_keeps_its_rounds_when_a_host_is_paused() {
     let settings = "SET ledgerline.force_motions = on; SET ledgerline.broadcast = off; SET ledgerline.grid_width = 2";
