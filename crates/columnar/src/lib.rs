@@ -30,6 +30,7 @@ mod format;
 pub mod fuzzing;
 mod key_filter;
 mod mask;
+mod patch;
 mod scan;
 mod sketch;
 mod strings;
@@ -40,6 +41,7 @@ pub use deleted::{Deleted, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
+pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
     KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
 };

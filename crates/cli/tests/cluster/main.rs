@@ -19,6 +19,7 @@ mod random_faults;
 mod releases;
 mod restart;
 mod resumption;
+mod rewrites;
 mod upgrade;
 mod workload;
 

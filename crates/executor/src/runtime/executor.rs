@@ -98,6 +98,7 @@ impl Executor {
             sleep,
             tuning,
             loading,
+            around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
