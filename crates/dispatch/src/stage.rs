@@ -5,7 +5,7 @@
 //!
 //! Two limits remain. A site runs its share of all stages as one job and reports once, at the end of that job, so a
 //! stage is known to be finished only when each of its sites has finished everything. And motions keep no rows, so no
-//! stage can run again alone: a retry restarts all stages, and they all have the same attempt number.
+//! stage can run again alone: a retry restarts all that no checkpoint has kept, and all have the same attempt number.
 //!
 //! Invariants: a report holds metrics of the stage's current attempt only. And since no memory account pays for the
 //! stages, they cover only the plan's outline, whose size is bounded.

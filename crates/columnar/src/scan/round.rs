@@ -11,7 +11,7 @@ use plan::ScanPosition;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{MORSEL_BLOCKS, Queue, Scan, rows_of};
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 
 /// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
 const FEWEST_MORSELS_TO_COME: usize = 16;
@@ -61,8 +61,9 @@ impl Scan {
             return Ok(());
         };
         let file = &self.files[queued.position];
-        let footer = Footer::load(file)?;
-        let mut blocks = self.possible_blocks(&footer, &self.stored_positions(file)?);
+        let stored = self.stored_positions(file)?;
+        let footer = PartialFooter::load(file, &stored)?;
+        let mut blocks = self.possible_blocks(&footer, &stored);
         blocks.retain(|block| *block >= start.block);
         let rows_before = std::mem::replace(&mut queued.rows, rows_of(&footer, &blocks));
         queued.blocks = Some(blocks.into());
