@@ -51,7 +51,9 @@ async fn an_aggregate_keeps_its_rounds_when_a_host_is_killed() {
 #[tokio::test]
 async fn a_half_sent_round_is_not_counted() {
     let query = format!("SELECT count(*), sum(n) FROM t WHERE {SLOW}");
-    lose_a_host_halfway("", &query, &["400000|80000200000"], Processes::pause).await;
+    // Otherwise the coordinator would not read their rows until all had ended.
+    let settings = "SET ledgerline.disabled_rules = deferred_motion_wakeups";
+    lose_a_host_halfway(settings, &query, &["400000|80000200000"], Processes::pause).await;
 }
 
 #[tokio::test]
