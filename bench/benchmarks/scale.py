@@ -28,6 +28,8 @@ import servers
 from workloads.closebench import Query
 
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
+# After a run, processes give their memory back within this time.
+SETTLING_SECONDS = 6
 IDLE_SECONDS = 4
 COMMITS = 30
 HEADING = f"{'an hour':>9}{'user ms':>9}{'kernel':>8}{'leader':>8}{'MB':>8}{'messages':>10}{'switches':>10}{'busy':>6}"
@@ -73,6 +75,8 @@ class Size:
         self.hosts = int(hosts)
         rows = str(self.hosts * args.rows_per_host)
         self.closebench = [sys.executable, servers.CLOSEBENCH, "--workload", args.workload, "--rows", rows, *rest]
+        # Every size's run lasts about as long, so that the few long queries at its end weigh the same.
+        self.decks = args.decks * max(map(int, args.hosts.split(","))) // self.hosts
         self.rates = []
         self.answers = []
         self.caps_held = True
@@ -90,12 +94,13 @@ class Size:
             # Segments connect to each other, and read their files' footers, when they first need to.
             self.close(cluster, record, "--each-once", "--decks", "1", "--read-only")
             print(f"{f'{self.hosts} hosts':28}{HEADING}")
+            time.sleep(SETTLING_SECONDS)
             before = counters(cluster)
             time.sleep(IDLE_SECONDS)
             idle = spent_since(before, cluster)
             self.leader_idling = idle["leader"] / idle["seconds"]
             print_row("a host's idle second", idle, idle["seconds"] * self.hosts)
-            spent, queries = self.close(cluster, record, "--decks", self.args.decks)
+            spent, queries = self.close(cluster, record, "--decks", str(self.decks))
             print_row("a query of the close", spent, queries)
             self.rates.append(queries * 3600 / spent["seconds"])
             self.answers.append(record.read_text())
@@ -146,7 +151,7 @@ def main():
     parser.set_defaults(hosts="6,48", segments_per_host="4")
     parser.add_argument("--workload", type=Path, default=servers.CLOSEBENCH.parent / "kestrel")
     parser.add_argument("--rows-per-host", type=int, default=10_000_000)
-    parser.add_argument("--decks", default="3")
+    parser.add_argument("--decks", type=int, default=3, help="for the largest cluster; smaller ones get more")
     parser.add_argument("--repeats", type=int, default=3, help="the sizes take turns")
     parser.add_argument("--each", type=int, metavar="DECKS", help="also run each query by itself, as often as so many decks hold it")
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
