@@ -74,13 +74,14 @@ A round could then last a third of the time so far, and rows were not yet counte
 - Many groups, DISTINCT aggregates, sorts, top-Ns, windows, right and full joins, and UNION ALL between the scan and the aggregate. If such a
   part ends in few groups and other work follows, it is kept once it is whole.
 - A build side that is not deterministic, such as one with a LIMIT, a window or a float sum.
-- A query that is expected to take each segment under 50 ms. One with `md5(repeat(...))` was put at 42 ms and took 22 s, and so had no checkpoint.
+- A query that is expected to take each segment under 200 ms. One with `md5(repeat(...))` was put at 42 ms and took 22 s, and so had no checkpoint.
 
 ### What went wrong
 
 - A round was first 20 times as long as the last one took to drain. On a busy machine the second round then took all the rest, and a test
   that counts the rows read again failed. The drain now counts only as far as the query has the threads to itself, and a round has a limit.
 - With morsels of eight blocks to the end, the scan took 6 to 10% longer, though on a noisy machine. They now shrink to one block towards the deadline.
+- The least expected work was first 50 ms for each segment. A checkpoint adds about 2 ms, which was 4% of such a query.
 - Each motion first renumbered its own streams for a round. Collectors, added meanwhile, would not have, so the interconnect now does it.
 
 ## How it is checked

@@ -23,7 +23,8 @@ use crate::place::is_repeatable;
 use crate::scalar::equal_means_same;
 
 /// Work is kept if each segment's share is expected to take this fraction of a round. On a busy cluster it takes far longer.
-const LEAST_SHARE_OF_ROUND: f64 = 1.0 / 40.0;
+/// Even a single round adds a millisecond or two, which a shorter query would notice.
+const LEAST_SHARE_OF_ROUND: f64 = 0.1;
 /// The nanoseconds that the coordinator spends on a row that it keeps.
 const KEPT_ROW_COST: f64 = 200.0;
 /// Keeping rows may cost this fraction of making them.

@@ -24,7 +24,7 @@ async fn lose_a_host_halfway(settings: &str, query: &str, expected: &[&str], fai
     let rows = format!("SELECT n, n % 1000 AS k, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
     session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
     session.run("CREATE TABLE d AS SELECT n AS k, n % 2 AS parity FROM generate_series(0, 999) n").await;
-    session.run(&format!("SET ledgerline.round_milliseconds = 20; {settings}")).await;
+    session.run(&format!("SET ledgerline.round_milliseconds = 5; {settings}")).await;
     let observer = cluster.connect().await;
     let host = cluster.status().await.on_host("h3");
 
