@@ -20,6 +20,7 @@ mod releases;
 mod restart;
 mod resumption;
 mod rewrites;
+mod takeover;
 mod upgrade;
 mod workload;
 

@@ -14,9 +14,9 @@ use plan::physical::{NodeId, NodeObservation, Plan};
 use crate::job::{Job, JobReport, Role};
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES};
 use crate::runtime::observation::ObserveJob;
-use crate::runtime::phases;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
+use crate::runtime::{partitioned, phases};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
 
@@ -87,6 +87,7 @@ impl Executor {
         let rules = context.rules.unfired();
         let loading = phases::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
+        let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
         if plan.grid.has_relays() && loading.is_empty() && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
@@ -100,6 +101,7 @@ impl Executor {
             loading,
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
+            partitioned_motions,
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
             memory,

@@ -27,7 +27,7 @@ static NUMBERS: AtomicU64 = AtomicU64::new(1);
 pub struct Folder {
     pub dir: TempDir,
     pub store: Arc<Store>,
-    tenure: Epoch,
+    pub tenure: Epoch,
 }
 
 /// A transaction, and the snapshot at which its statements run.
@@ -48,6 +48,11 @@ impl Folder {
         Folder { dir, store, tenure }
     }
 
+    pub fn promote(&mut self) {
+        self.tenure = Epoch(NUMBERS.fetch_add(1, Ordering::Relaxed));
+        self.store.set_tenure(Some(self.tenure));
+    }
+
     /// Waits for the log, as a clean stop would.
     pub fn close(self) -> TempDir {
         self.dir
@@ -65,7 +70,7 @@ impl Folder {
 
     pub fn begin(&self) -> Txn {
         let txn = TxnId { term: Term(1), sequence: NUMBERS.fetch_add(1, Ordering::Relaxed) };
-        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() };
+        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new(), is_mirrored: false };
         Txn { own, snapshot: self.store.applied() }
     }
 

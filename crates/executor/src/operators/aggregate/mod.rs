@@ -39,7 +39,7 @@ pub(crate) use self::accumulator::{Accumulators, GroupIds, counted_rows};
 use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;
-use self::hashed::{Hashed, HashedParts};
+use self::hashed::{Hashed, HashedParts, LEAST_PART_BYTES};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
@@ -47,7 +47,8 @@ use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{AggregateSpec, Call, LEAST_TABLE_BYTES};
 use crate::operator::{Breaker, InParts, Setup, Transform};
-use crate::rowset::buckets::LEAST_GATHERED;
+use crate::operators::by_parts::by_parts;
+use crate::rowset::buckets::{Buckets, LEAST_GATHERED};
 use crate::rowset::projection::Projection;
 
 /// One worker's partial aggregation.
@@ -60,27 +61,44 @@ pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
 }
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
+    complete_with(node, setup, None)
+}
+
+/// A complete aggregation that may put its input straight into `buckets`, which divide it by some of the keys.
+pub fn complete_with(node: &Node, setup: &Setup, buckets: Option<Arc<Buckets>>) -> Result<Arc<dyn Breaker>> {
     let (keys, aggregates) = parts(node)?;
     let rules = &setup.context.rules;
     if are_folds(aggregates) {
-        Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
+        let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
+        let Some(buckets) = buckets else { return Ok(hashed) };
+        Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), LEAST_TABLE_BYTES)?))))
     } else if let Some(percentiles) = Percentiles::new(node, setup)?
         && rules.try_fire(Rule::PercentileSelection)
     {
         Ok(Arc::new(percentiles))
     } else if !keys.is_empty()
-        && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64
+        && (buckets.is_some() || node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64)
         && rules.try_fire(Rule::PartitionedSortAggregation)
     {
-        Ok(Arc::new(ByBuckets::new(node, setup)?))
+        Ok(Arc::new(ByBuckets::new(node, setup, buckets)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }
 }
 
+/// Whether so many rows, which a complete aggregation makes into so many groups on one site, would all go to its buckets.
+pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64) -> bool {
+    if are_folds(aggregates) {
+        !partial::would_hold(rows as usize, groups as usize)
+    } else {
+        groups >= by_buckets::LEAST_GROUPS
+    }
+}
+
 /// One worker's complete aggregation. It must have keys, and aggregates that [are folds](are_folds).
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
-    Ok(Box::new(HashedParts::new(Hashed::new(Aggregation::new(node, setup)?, setup)?)?))
+    let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
+    Ok(Box::new(HashedParts::new(hashed, LEAST_PART_BYTES)?))
 }
 
 pub fn are_folds(aggregates: &Aggregates) -> bool {
