@@ -119,6 +119,12 @@ impl ColumnProfile {
         pairs.filter(|(own, theirs)| own.0 == theirs.0).map(|(own, theirs)| own.1 * theirs.1).sum()
     }
 
+    /// Makes this fraction of the rows NULL, as an outer join does. Every value's share shrinks to make room.
+    pub fn extend_with_nulls(&mut self, fraction: f64) {
+        self.null_fraction = fraction + self.null_fraction * (1.0 - fraction);
+        self.frequent = self.frequent.iter().map(|(value, share)| (value.clone(), share * (1.0 - fraction))).collect();
+    }
+
     /// The values, NULL among them, that each hold more than this fraction of the rows.
     pub fn values_above(&self, fraction: f64) -> impl Iterator<Item = (&Value, f64)> {
         let frequent = self.frequent.iter().map(|(value, share)| (value, *share));

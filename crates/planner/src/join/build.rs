@@ -349,9 +349,7 @@ fn profile(search: &Search, candidate: &Candidate) -> Profile {
         }
     } else if matches!(split.kind, JoinKind::Left | JoinKind::Single | JoinKind::Full) {
         let unmatched = (input_rows[LEFT] * (1.0 - split.size(input_rows).matched) / rows).min(1.0);
-        for column in sides[RIGHT].columns.values_mut() {
-            column.null_fraction = unmatched + column.null_fraction * (1.0 - unmatched);
-        }
+        sides[RIGHT].columns.values_mut().for_each(|column| column.extend_with_nulls(unmatched));
     }
     sides.iter_mut().for_each(|side| side.resize(rows));
     let [left, right] = sides;

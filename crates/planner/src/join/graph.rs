@@ -300,7 +300,7 @@ impl Graph {
         let expr = &expr::as_join_key(expr);
         // To the joins after its own, an outer join's right side is NULL wherever it found no match.
         if let Some(attachment) = self.attachment(relations).filter(|_| owner.is_none_or(|it| relations != 1 << it)) {
-            profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);
+            profile.extend_with_nulls(1.0 - attachment.matched);
         }
         let hot = profile.values_above(planner.cluster.hot_fraction());
         let hot_values = planner.environment.feedback.hot_values.iter();

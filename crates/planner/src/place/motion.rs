@@ -69,11 +69,13 @@ impl Cluster {
             Move::Broadcast => cost::motion(sent, rows, 2.0 * peers) + cost::copy(sent) * self.segments,
             Move::RoundRobin | Move::Redistribute => scatter + cost::motion(sent, received, 2.0 * peers),
         };
+        // Estimated shares can add up to more than the whole, and a negative cost would make the largest plan the best.
+        let moving = (1.0 - staying).max(0.0);
         // A cluster with relays is on many machines. Nearly all of a broadcast's bytes are in its second leg.
         match how {
             _ if !self.grid.has_relays() => direct,
             Move::Broadcast => direct + cost::crossing(rows),
-            _ => direct + cost::relay(sent) + 2.0 * (1.0 - staying) * cost::crossing(received),
+            _ => direct + cost::relay(sent) + 2.0 * moving * cost::crossing(received),
         }
     }
 }
