@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use columnar::{Changes, PatchPlan, Patcher, ScanCursor, VisibleFile};
-use memory::Account;
+use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::{Batch, ColumnNumber, Result, Rule, Rules, SqlError, StorageId};
 use plan::physical::TableRef;
@@ -24,6 +24,12 @@ use crate::operator::Setup;
 use crate::operators::sort::{Sorted, Sorter};
 use crate::operators::write::{Change, TableWriter, Target};
 use crate::rowset::block::Widths;
+
+/// Each patch adds to the transaction's write set, which is in memory and must fit in a message. Past this, rows are moved.
+const MOST_RECORD_BYTES: usize = 16 << 20;
+const UNBORROWED_RECORD_BYTES: usize = 256 << 10;
+/// The summaries of a patch and of its base, for each column.
+const RECORD_COLUMN_BYTES: usize = 96;
 
 /// Its batches have the changed columns and then the row id.
 pub(super) struct Update {
@@ -41,6 +47,8 @@ pub(super) struct Update {
     /// Sorted changes that are not yet stored.
     pending: Option<Batch>,
     patch: Option<Patch>,
+    /// What the patches so far have added to the write set.
+    records: Reservation,
     /// Fetches the `kept` columns.
     cursor: Option<ScanCursor>,
     /// Where each of the table's columns is, among the changed ones followed by the kept.
@@ -87,6 +95,7 @@ impl Update {
             sorted: None,
             pending: None,
             patch: None,
+            records: setup.memory.reservation(),
             cursor: None,
             table_order: columns.iter().filter_map(place).collect(),
             writer: TableWriter::new(target.clone(), table, stored, &setup.memory)?,
@@ -127,12 +136,20 @@ impl Update {
         Ok(count)
     }
 
-    fn begin_patch(&self, file: u32, totals: Changes) -> Result<Option<Patch>> {
+    fn begin_patch(&mut self, file: u32, totals: Changes) -> Result<Option<Patch>> {
         let options = &self.target.options;
         let Some(old) = self.files.get(file as usize).filter(|_| self.rules.is_enabled(Rule::ColumnPatches)) else {
             return Ok(None);
         };
         let Some(plan) = PatchPlan::new(old, &self.changed, totals, options, &self.memory)? else { return Ok(None) };
+        // The rows that were deleted before are named twice: as deleted in the patch, and by their absence in the old file.
+        let bitmap_bytes = (2 * old.deleted.count()).min(u64::from(old.summary.rows) / 8) as usize;
+        let records = self.records.size() + 2 * bitmap_bytes + RECORD_COLUMN_BYTES * self.table_order.len();
+        if records <= UNBORROWED_RECORD_BYTES {
+            self.records.require(records)?;
+        } else if records > MOST_RECORD_BYTES || !self.records.try_resize(records) {
+            return Ok(None);
+        }
         self.rules.record(Rule::ColumnPatches);
         let mut position = file;
         for &storage in &self.storages {
