@@ -47,7 +47,8 @@ The bound is an argument and a simulation, not a proof: a new load can widen the
 On one VM of 8 cores with 8 segments, `bench/benchmarks/writes.py` on `wide` at a million rows, with
 `CREATE INDEX i ON parcel_event (consignee_id)` and `CLUSTER parcel_event USING i`:
 
-The sort took 8.2 s and 61 processor seconds, and a primary peaked at 97 MiB. Loading the same rows took 42.
+The sort took 8.2 and 8.3 s in two runs, and 61 processor seconds, where loading the same rows took 42 and 50. A primary peaked at 102 MiB.
+A query on half a percent of the consignees went from 0.10 processor seconds to 0.01. Sorting was not measured beside 40 clients, or on more than 100 MB a segment.
 
 ## What was not done
 

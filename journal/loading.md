@@ -87,7 +87,14 @@ Sending raw lines to their own segments, and parsing them there, would make a me
 
 | Processor ns a byte (MB/s) | Before | After |
 | --- | --- | --- |
-| Wide, 8 segments | 26.8 (232) | 16.3 (378) |
-| Narrow, 8 segments | 15.6 (323) | 16.2 (362) |
-| Wide, 192 segments | 104 (71) | 53 (132) |
-| Narrow, 192 segments | 63 (106) | 34 (190) |
+| Wide, 8 segments | 26.8 (232), 26.5 (222) | 16.3 (378), 17.7 (327), 16.1 (365) |
+| The same, alternating, later, when the VM was slower | 33.4 (186), 33.5 (190) | 20.2 (270), 19.2 (299) |
+| Narrow, 8 segments, alternating | 16.8 (336), 17.3 (330) | 16.1 (344), 17.4 (317) |
+| Wide, 192 segments | 104 (71) | 53 (132), 55 (130) |
+| Narrow, 192 segments | 63 (106) | 34 (190), 34 (190) |
+
+Wide rows now cost from as much as narrow ones to a quarter more. **400 MB/s was not reached on these 8 cores, and 192 segments are still at half the speed of 8, or less.**
+There, each segment gets only 12 MB, so training its compressors and touching fresh memory are a quarter of the time. A larger load was not tried.
+
+Filling `scattered` by SQL at 40 million rows had become dearer with the paged dictionaries and Bloom filters, and less than half of that was taken back.
+In five alternating runs on a VM whose speed varied, it took 17% more processor time than release 0.1 before these changes, and 10% more after.

@@ -29,11 +29,11 @@ Processor seconds of the whole cluster, on one VM of 8 cores with 8 segments, fo
     bench/benchmarks/writes.py "UPDATE parcel_event SET freight_charge = freight_charge + 1 WHERE event_id % 100 = 7" \
         "UPDATE parcel_event SET freight_charge = freight_charge + 1 WHERE event_id % 3 = 1" "VACUUM parcel_event"
 
-| | Before | After |
-| --- | --- | --- |
-| 1% of the rows | 1.15 | 0.16 |
-| A third | 8.56 | 0.14 |
-| VACUUM afterwards | 15.6 | 0.01 |
+| Three runs each | Before | After | DuckDB, one run |
+| --- | --- | --- | --- |
+| 1% of the rows | 1.15, 1.53, 1.44 | 0.16, 0.20, 0.20 | 0.044 |
+| A third | 8.6, 9.9, 10.7 | 0.14, 0.17, 0.18 | 0.049 |
+| VACUUM or CHECKPOINT afterwards | 15.6, 18.0, 18.8 | 0.01 | 0.048 |
 
 ## What it costs
 
