@@ -32,7 +32,7 @@ crate::formats! {
         5 => retry: Retry,
     }
 
-    enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory }
+    enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory, #[since(V2)] 60 => WithoutCheckpoints }
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
@@ -57,7 +57,12 @@ crate::formats! {
         #[since(V2)] 51 => mirror: Option<u64>,
     }
 
-    struct OwnWrites { 0 => txn: TxnId, 1 => current: StatementNumber, 2 => earlier: RoaringBitmap }
+    struct OwnWrites {
+        0 => txn: TxnId,
+        1 => current: StatementNumber,
+        2 => earlier: RoaringBitmap,
+        #[since(V2)] 63 => is_mirrored: bool,
+    }
 
     enum Type {
         0 => Unknown,

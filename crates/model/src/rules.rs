@@ -128,6 +128,8 @@ pub enum Rule {
     CappedBroadcast,
     /// Starts a statement again when the sizes or hot keys that it finds while running make another plan far cheaper.
     Replanning,
+    /// Keeps the partial groups of a long query on the coordinator, round by round, so that a lost host costs little of its work.
+    Checkpoints,
     /// Drops rows with a NULL join key before they move.
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.
@@ -245,10 +247,12 @@ pub enum Rule {
     HashedWindowPartitions,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
-    /// Lets a load or a large cluster's motion borrow memory for larger messages, and has fewer segments parse a COPY.
+    /// Lets a load, a large cluster's motion or one with many workers borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,
+    /// Has a large redistribution sort its rows for the receiver's buckets or join partitions too, which then store them as they come.
+    PartitionedMotion,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.

@@ -1,6 +1,7 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
 mod backfill;
+mod checkpoints;
 mod commands;
 mod coordinators;
 mod copies;
@@ -19,6 +20,7 @@ mod releases;
 mod restart;
 mod resumption;
 mod rewrites;
+mod takeover;
 mod upgrade;
 mod workload;
 

@@ -14,13 +14,14 @@ use model::{Result, Rule, Site, SqlError};
 use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
+use crate::operators::join::ProbeInput;
 use crate::operators::rowwise;
 use crate::operators::{aggregate, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
-use crate::runtime::recursive;
 use crate::runtime::reencode::Reencoding;
 use crate::runtime::run::{Prepared, Run};
+use crate::runtime::{recursive, rounds};
 use crate::stream::{self, Rows};
 use crate::worker::workers_for;
 
@@ -86,14 +87,17 @@ impl Run {
             Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
-                let probe = input(0)?;
+                let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
+                    Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
+                    _ => input(0)?.into_iter().map(coalesce).map(ProbeInput::Rows).collect(),
+                };
                 if built.outputs_nothing()
                     && !node.writes_when_read()
                     && self.local.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
                 {
                     return Ok(vec![stream::nothing()]);
                 }
-                Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
+                Ok(join::probe(built, probe))
             }
             Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
                 let workers = input(0)?;
@@ -151,6 +155,7 @@ impl Run {
                 let sources: Vec<_> = positions(&node.columns, &scanned)?.iter().map(|&i| columns[i].1).collect();
                 spool.read(&sources, workers_for(spool.rows() as f64, width))
             }
+            Operator::Checkpoint(_) => Ok(vec![rounds::read_checkpoint(&self.checkpoints, node)?]),
             Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
             Operator::Motion(motion) => motion::receive(&self.local, node, motion, gang, expected_workers),
             Operator::OnlyOn(segment) => {
@@ -195,6 +200,10 @@ impl Run {
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
+        let round = self.round.lock().clone();
+        if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
+            scan.keep_round(round)?;
+        }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }
