@@ -52,6 +52,8 @@ are compared, and a difference under 5% means nothing. `reconciliation` had 30 m
 | `reconciliation` | 93.5 | 78.1, 79.8 |
 | The same, with 8 threads for each segment | 95.7 | 82.0 |
 | `scattered` | 42.7 | 38.1 |
+| `reconciliation`, an hour later, with other changes merged | 106.6 | 86.8 |
+| `scattered`, likewise | 46.7, 44.9 | 44.1, 43.0 |
 | `kestrel` | 13.5, 14.5 | 13.5, 14.4 |
 | `wide` | 60.2, 49.2 | 50.1, 52.7 |
 
@@ -60,6 +62,10 @@ are compared, and a difference under 5% means nothing. `reconciliation` had 30 m
 | 6 clients, before and after | 4.5; 3.2 | 4.7; 3.3 |
 | 6 clients through relays (`grid_width = 3`), without and with `partitioned_motion` | 4.8, 4.5; 3.9, 3.5 | 5.6, 4.9; 4.1, 4.0 |
 | Alone with 8 threads, without and with `elastic_motion_buffers` | 3.7, 3.8; 3.5, 3.0 | 4.6, 4.4; 4.1, 3.7 |
+
+By its switch alone, in one pair of runs each, `partitioned_motion` took `reconciliation` from 98.2 to 86.3, and did nothing for `scattered`: 46.0 and 47.6.
+In one run of two decks on this VM, DuckDB took 27 s for a deck of `reconciliation` and 21 s for one of `scattered`, where we took 11.3 and 5.4 to 5.9.
+Its 40 clients had only 8 cores and 32 GB, and our lead has been smaller on a larger machine.
 
 Nothing was measured between machines, or at 192 segments.
 
