@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::{Demand, Ticket};
-use executor::{Job, JobReport, MemoryNeed, Role, Tuning};
+use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
 use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{ReadPreference, Route};
@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::dispatcher::Dispatcher;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
-use crate::rows::{Delivery, Spool};
+use crate::rows::{Delivery, Fields, Rows, Spool};
 use crate::status::QueryRecord;
 
 /// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
@@ -47,6 +47,8 @@ pub(crate) struct Attempt<'a> {
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
+    /// What earlier attempts with the same plan have kept. This one adds to it.
+    pub checkpoints: Arc<Checkpoints>,
     pub is_load: bool,
     pub is_probe: bool,
     /// Whether an earlier attempt was refused memory.
@@ -66,6 +68,16 @@ pub struct Finished {
 }
 
 impl Finished {
+    /// The number of rows that a write without RETURNING changed, which is its only result.
+    pub async fn take_row_count(&mut self) -> Result<u64> {
+        let count = self.take_rows(Fields::new()).next(1).await?;
+        Ok(count.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64)
+    }
+
+    pub fn take_rows(&mut self, fields: Fields) -> Rows {
+        Rows::finished(fields, self.spool.take())
+    }
+
     /// The metrics of every node that a site has reported, however large the plan.
     pub fn actuals(&self) -> HashMap<NodeId, NodeActuals> {
         let mut actuals = HashMap::<_, NodeActuals>::new();
@@ -124,7 +136,11 @@ impl Attempt<'_> {
     }
 
     fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {
-        self.memory.reservation().weigh(|| Ok(Arc::new(copy(&planned.plan))))
+        self.memory.reservation().weigh(|| {
+            let mut plan = copy(&planned.plan);
+            self.checkpoints.apply_to(&mut plan);
+            Ok(Arc::new(plan))
+        })
     }
 
     fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
@@ -246,7 +262,10 @@ impl Attempt<'_> {
             }
         };
         let query = job.query;
-        let executed = self.dispatcher.executor.run(job, Role::Coordinator { results, client_data });
+        let executed = self
+            .dispatcher
+            .executor
+            .run(job, Role::Coordinator { results, client_data, checkpoints: self.checkpoints.clone() });
         let (report, ()) = tokio::try_join!(executed, delivered)?;
         self.record.add_report(query, Site::Coordinator, &report);
         Ok(report)

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -43,6 +44,7 @@ struct Ends {
     allowance: usize,
     compression: Compression,
     memory: Account,
+    motion_offset: AtomicU16,
 }
 
 impl Drop for Ends {
@@ -73,19 +75,42 @@ impl Network {
             routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
         let compression = if machines.len() > 1 { Compression::Tight } else { Compression::None };
         mailbox.state.lock().routes = routes.into_iter().collect();
-        Streams(Arc::new(Ends { network: self.clone(), mailbox, budget, allowance, compression, memory }))
+        Streams(Arc::new(Ends {
+            network: self.clone(),
+            mailbox,
+            budget,
+            allowance,
+            compression,
+            memory,
+            motion_offset: 0.into(),
+        }))
     }
 }
 
 impl Streams {
+    /// Adds `offset` to the motion of each channel that is opened from now on. A channel can be used only once, so this is
+    /// how the sites run a motion again.
+    pub fn set_motion_offset(&self, offset: u16) {
+        self.0.motion_offset.store(offset, Relaxed);
+    }
+
+    fn offset(&self, (motion, leg): Channel) -> Channel {
+        (MotionId(motion.0 + self.0.motion_offset.load(Relaxed)), leg)
+    }
+
     pub fn sender(&self, channel: Channel, receivers: &[Site]) -> MotionSender {
-        MotionSender { ends: self.0.clone(), channel, receivers: receivers.to_vec(), asking: Mutex::new(()) }
+        MotionSender {
+            ends: self.0.clone(),
+            channel: self.offset(channel),
+            receivers: receivers.to_vec(),
+            asking: Mutex::new(()),
+        }
     }
 
     pub fn receiver(&self, channel: Channel, senders: &[Site]) -> MotionReceiver {
         MotionReceiver {
             ends: self.0.clone(),
-            channel,
+            channel: self.offset(channel),
             senders: senders.to_vec(),
             is_unhurried: false,
             is_open: Mutex::new(false),

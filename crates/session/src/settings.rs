@@ -110,6 +110,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
+    setting("ledgerline.force_checkpoints", "off", Kind::Bool),
     setting("ledgerline.force_encodings", "off", Kind::Bool),
     setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
@@ -120,10 +121,13 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
+    setting("ledgerline.load_round_bytes", "134217728", Kind::Integer(1, i32::MAX as i64)),
+    setting("ledgerline.mirror_statements", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "2097152", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.resume_results", "on", Kind::Bool),
+    setting("ledgerline.round_milliseconds", "2000", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.sized_frames", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
@@ -319,7 +323,21 @@ impl Settings {
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
+            checkpointing: Some(planner::Checkpointing {
+                round_millis: self.text("ledgerline.round_milliseconds").parse().expect("it was checked when set"),
+                is_forced: self.is_on("ledgerline.force_checkpoints"),
+            }),
         }
+    }
+
+    /// Whether a transaction's statements go to the mirrors as they end, so that it can outlast a primary.
+    pub(crate) fn mirrors_statements(&self) -> bool {
+        self.is_on("ledgerline.mirror_statements") && model::version::allows(model::version::FormatVersion::V2)
+    }
+
+    /// How much of a client's stream makes a round of a load, for each segment.
+    pub(crate) fn load_round_bytes(&self) -> u64 {
+        self.text("ledgerline.load_round_bytes").parse().expect("it was checked when set")
     }
 
     pub(crate) fn forces_mirrors(&self) -> bool {
