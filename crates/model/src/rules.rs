@@ -158,6 +158,8 @@ pub enum Rule {
     GroupingSubsetMotion,
     /// Moves the rows of many small groups once, and computes all their DISTINCT counts and sums in one operator.
     SingleStageDistinct,
+    /// Counts the distinct values of a dense integer as the bits of a bitmap, with one group for each 64 values.
+    BitmapDistinctCount,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.

@@ -325,6 +325,12 @@ SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY hot ORDER BY k) AS n FROM (
 SELECT max(ids), sum(total) FROM (SELECT k, count(DISTINCT id) AS ids, sum(DISTINCT amount) AS total FROM fact GROUP BY k) groups;
 -- does not fire: single_stage_distinct
 SELECT tag, count(DISTINCT k) FROM fact GROUP BY tag;
+-- fires: bitmap_distinct_count
+SELECT d < 0, count(DISTINCT k), count(DISTINCT k) FILTER (WHERE d < 0), count(DISTINCT sparse), sum(amount) FROM fact GROUP BY 1;
+-- fires: bitmap_distinct_count
+SELECT count(DISTINCT k), count(*) FROM fact WHERE tag LIKE '%1%' OR d > 5;
+-- does not fire: bitmap_distinct_count
+SELECT count(DISTINCT v), count(DISTINCT id), sum(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod array;
+pub mod bitmaps;
 mod bytes;
 pub(crate) mod call;
 pub(crate) mod cast;
@@ -40,6 +41,7 @@ use crate::vector::cell::Cell;
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
     array::FUNCTIONS,
+    bitmaps::FUNCTIONS,
     bytes::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
@@ -92,6 +94,8 @@ pub enum Meaning {
     IntegerQuotient,
     /// Gives what is left of its first argument after dividing it by its second.
     Remainder,
+    /// Gives the same result for each run of 64 integers.
+    BitmapWord,
     /// Tests whether a text matches a LIKE pattern, with or without regard to case.
     Like,
     /// Tests whether a text fails to match a LIKE pattern or a regular expression.

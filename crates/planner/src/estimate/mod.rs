@@ -125,6 +125,16 @@ impl ColumnProfile {
         frequent.chain([(&Value::Null, self.null_fraction)]).filter(move |(_, share)| *share > fraction)
     }
 
+    /// How many words of a bitmap over this integer's range its values fall in.
+    fn bitmap_words(&self) -> Option<f64> {
+        let (low, high) = self.range?;
+        let all = (high - low) / 64.0 + 1.0;
+        let scattered = drawn(all, self.distinct);
+        // What a filter leaves of a clustered column is likely to be one stretch of it.
+        let together = (all * self.distinct / self.domain).min(scattered);
+        Some(scattered + (together - scattered) * self.clustering)
+    }
+
     /// The fraction of the rows that the commonest value holds.
     pub fn largest_share(&self) -> f64 {
         self.values_above(0.0).map(|(_, share)| share).fold(1.0 / self.distinct, f64::max)
@@ -232,6 +242,7 @@ impl Profile {
                 (Meaning::IntegerQuotient, [dividend, Expr::Literal(Value::Int(divisor), _)]) => {
                     Some(self.of(dividend).distinct / (divisor.abs() as f64).max(1.0) + 1.0)
                 }
+                (Meaning::BitmapWord, [integer]) => self.of(integer).bitmap_words(),
                 (Meaning::PeriodStart | Meaning::OtherTruncation, [Expr::Literal(Value::Text(unit), _), time, ..]) => {
                     Some(self.periods_in(time, unit)?.0)
                 }

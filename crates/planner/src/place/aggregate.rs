@@ -15,7 +15,7 @@ use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile, combinations, drawn};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
-use crate::rewrite::{Combination, combine, expand_postponed, is_postponed};
+use crate::rewrite::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
 use crate::scalar::{columns_of, equal_means_same, ids};
 
 /// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
@@ -23,6 +23,10 @@ const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
 
 /// A single stage with DISTINCT aggregates has to sort a group that is much larger than this.
 const MOST_SINGLE_STAGE_GROUP_ROWS: f64 = 100_000.0;
+
+/// Bitmaps are worth their wider rows if there are this many distinct values in all groups, and that many for each word.
+const LEAST_BITMAP_VALUES: f64 = 4096.0;
+const LEAST_VALUES_IN_A_WORD: f64 = 3.0;
 
 /// A partial aggregate on one site.
 #[derive(Clone, Copy)]
@@ -69,10 +73,12 @@ impl Planner<'_> {
         if let Some(input) = postponed
             && !(self.suits_single_stage(&paths[0], &grouping) && self.rules().try_fire(Rule::SingleStageDistinct))
         {
+            let dense = aggregates.iter().filter(|(_, aggregate)| self.suits_bitmaps(aggregate, &paths[0], &grouping));
+            let dense = dense.map(|(result, _)| result.id).collect_vec();
             self.definitions.truncate(earlier_definitions);
             self.interesting_keys.add(&keys);
             let rules = self.rules();
-            let expanded = expand_postponed(input, keys, aggregates, self.columns, rules);
+            let expanded = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
             return self.plan_towards(expanded, home);
         }
         let mut candidates = paths
@@ -91,6 +97,9 @@ impl Planner<'_> {
     /// groups are small, and grouping by each argument too would not make the rows much fewer before they move.
     fn suits_single_stage(&self, input: &Path, grouping: &Grouping) -> bool {
         let Grouping { keys, aggregates, .. } = *grouping;
+        if !may_be_single_stage(keys, aggregates, self.rules()) {
+            return false;
+        }
         if self.environment.options.exaggeration % 2 == 1 {
             return true;
         }
@@ -106,6 +115,28 @@ impl Planner<'_> {
             && grouping.input.rows <= MOST_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
             && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
             && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0
+    }
+
+    /// Whether an aggregate is a DISTINCT count whose values, in each group, mostly share a bitmap's words with others.
+    /// Values that already lie together are better counted where they are.
+    fn suits_bitmaps(&self, aggregate: &Aggregate, input: &Path, grouping: &Grouping) -> bool {
+        let Some(word) = bitmap_word(aggregate).filter(|_| self.rules().is_enabled(Rule::BitmapDistinctCount)) else {
+            return false;
+        };
+        if self.environment.options.exaggeration != 0 {
+            return true;
+        }
+        let value = &aggregate.args[0];
+        let groups_with = |key: &Expr| {
+            let key = grouping.input.of(key);
+            let keys = grouping.keys.iter().map(|key| &grouping.input.columns[&key.id]);
+            combinations(keys.chain([&key]), grouping.input.rows)
+        };
+        let terms = grouping.keys.iter().map(|key| key.id.into()).chain(self.terms.find(value)).collect_vec();
+        let values = groups_with(value);
+        values >= LEAST_BITMAP_VALUES
+            && values >= LEAST_VALUES_IN_A_WORD * groups_with(&word)
+            && !input.locus.keeps_together(&terms)
     }
 
     /// Whether hashing on these columns together gives every segment about the same number of rows.

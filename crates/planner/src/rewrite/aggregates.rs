@@ -1,12 +1,13 @@
 //! Spells grouping sets and DISTINCT aggregates as plain groupings, which every segment can share in.
 //!
 //! `count(DISTINCT x)` is a count over a grouping by `x`. Where one input is grouped in several ways, it is computed
-//! once, as a CTE, and the groupings are put together by a union. Many small groups are better off without that, and only
-//! estimates can tell, so for a grouping that has keys the choice is [postponed](is_postponed) until placement.
+//! once, as a CTE, and the groupings are put together by a union. Many small groups are better off without that. And if
+//! `x` is a dense integer, it is cheaper to group by the word that it has in a bitmap, and to count bits. Only estimates
+//! can tell, so these choices are [postponed](is_postponed) until placement.
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, bitmaps};
 use itertools::Itertools;
 use model::{Rule, Rules, Type, Value};
 use plan::Columns;
@@ -66,6 +67,17 @@ fn distinct_argument(aggregate: &Aggregate) -> Option<Expr> {
     })
 }
 
+/// The number of the word that a DISTINCT count's argument has in a bitmap, if it is an integer.
+pub fn bitmap_word(aggregate: &Aggregate) -> Option<Expr> {
+    let [argument] = aggregate.args.as_slice() else { return None };
+    let is_counted = aggregate.distinct && aggregate.function == AggregateFunction::Count;
+    (is_counted && matches!(argument.ty(), Type::Int4 | Type::Int8)).then(|| bitmap_call(bitmaps::WORD, argument.clone()))
+}
+
+fn bitmap_call(name: &str, integer: Expr) -> Expr {
+    expr::call(name, vec![integer]).expect("the functions of bitmaps take integers")
+}
+
 fn group(
     input: Logical,
     keys: Vec<Column>,
@@ -82,36 +94,45 @@ fn group(
     if is_postponed(&keys, &aggregates, rules) && !contains(&input, &is_one) {
         return input.aggregate(keys, aggregates);
     }
-    expand(input, keys, aggregates, columns, rules)
+    expand(input, keys, aggregates, &[], columns, rules)
 }
 
-/// Whether a grouping has DISTINCT aggregates that could be either expanded or computed in a single stage.
+/// Whether a grouping has DISTINCT aggregates that could be computed in a single stage, or by bitmaps.
 pub fn is_postponed(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: &Rules) -> bool {
+    let others = || aggregates.iter().map(|(_, aggregate)| aggregate).filter(|aggregate| !aggregate.is_decomposable());
+    let may_use_bitmaps =
+        rules.is_enabled(Rule::BitmapDistinctCount) && others().any(|aggregate| bitmap_word(aggregate).is_some());
+    (may_use_bitmaps || may_be_single_stage(keys, aggregates, rules)) && rules.is_enabled(Rule::DistinctAggregateExpansion)
+}
+
+/// Whether a grouping has keys and DISTINCT counts or sums, and no other aggregate that needs its groups whole.
+pub fn may_be_single_stage(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: &Rules) -> bool {
     let mut others = aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).peekable();
     !keys.is_empty()
         && others.peek().is_some()
         && others.all(|(_, aggregate)| distinct_argument(aggregate).is_some())
-        && rules.is_enabled(Rule::DistinctAggregateExpansion)
         && rules.is_enabled(Rule::SingleStageDistinct)
 }
 
 /// Expands a [postponed](is_postponed) grouping, and repeats the rewrites that would have followed.
+/// `dense` names the results of the counts that are worth computing by bitmaps.
 pub fn expand_postponed(
     input: Logical,
     keys: Vec<Column>,
     aggregates: Aggregates,
+    dense: &[ColumnId],
     columns: &mut Columns,
     rules: &Rules,
 ) -> Logical {
     let mut outputs = ids(&keys);
     outputs.extend(aggregates.iter().map(|(column, _)| column.id));
-    let expanded = expand(input, keys, aggregates, columns, rules);
+    let expanded = expand(input, keys, aggregates, dense, columns, rules);
     let mut expanded = ctes::inline(expanded, columns, rules);
     prune(&mut expanded, outputs, rules);
     expanded
 }
 
-fn expand(input: Logical, keys: Vec<Column>, aggregates: Aggregates, columns: &mut Columns, rules: &Rules) -> Logical {
+fn expand(input: Logical, keys: Vec<Column>, aggregates: Aggregates, dense: &[ColumnId], columns: &mut Columns, rules: &Rules) -> Logical {
     if aggregates.iter().all(|(_, aggregate)| distinct_argument(aggregate).is_none())
         || !rules.try_fire(Rule::DistinctAggregateExpansion)
     {
@@ -128,20 +149,31 @@ fn expand(input: Logical, keys: Vec<Column>, aggregates: Aggregates, columns: &m
             None => branches.push((argument, vec![(column, aggregate)])),
         }
     }
-    let mut branches = branches.into_iter().map(|(_, branch)| branch).collect_vec();
-    branches[0].extend(decomposable);
-    match <[Aggregates; 1]>::try_from(branches) {
+    let to_branch = |(_, aggregates): (_, Aggregates)| {
+        let is_dense = aggregates.iter().all(|(result, _)| dense.contains(&result.id));
+        Branch { aggregates, by_bitmaps: is_dense && rules.try_fire(Rule::BitmapDistinctCount) }
+    };
+    let mut branches = branches.into_iter().map(to_branch).collect_vec();
+    branches[0].aggregates.extend(decomposable);
+    match <[Branch; 1]>::try_from(branches) {
         Ok([only]) => group_twice(input, keys, only, columns),
         Err(branches) => group_in_branches(input, keys, &branches, columns),
     }
 }
 
-/// For aggregates that are all decomposable, or DISTINCT in one argument.
-fn group_twice(input: Logical, keys: Vec<Column>, aggregates: Aggregates, columns: &mut Columns) -> Logical {
+/// Aggregates that are each decomposable, or DISTINCT in one and the same argument.
+struct Branch {
+    aggregates: Aggregates,
+    /// Whether the DISTINCT ones are all counts of an integer that is to be held as bitmaps.
+    by_bitmaps: bool,
+}
+
+fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut Columns) -> Logical {
+    let Branch { aggregates, by_bitmaps } = branch;
     let Some(argument) = aggregates.iter().find_map(|(_, aggregate)| distinct_argument(aggregate)) else {
         return input.aggregate(keys, aggregates);
     };
-    let (value, input) = match argument.as_column() {
+    let (value, mut input) = match argument.as_column() {
         Some(column) => (column, input),
         None => {
             let column = columns.add("distinct", argument.ty());
@@ -150,26 +182,42 @@ fn group_twice(input: Logical, keys: Vec<Column>, aggregates: Aggregates, column
     };
     let (decomposable, distinct): (Aggregates, Aggregates) =
         aggregates.into_iter().partition(|(_, aggregate)| aggregate.is_decomposable());
-    let Combination { partial, mut combining, repairs } = combine(&decomposable, keys.is_empty(), columns);
-    for (column, Aggregate { function, ty, .. }) in distinct {
-        combining.push((column, Aggregate::new(function, vec![value.into()], ty)));
+    let Combination { mut partial, mut combining, mut repairs } = combine(&decomposable, keys.is_empty(), columns);
+    let mut fine_key = value;
+    if by_bitmaps {
+        fine_key = columns.add("word", value.ty);
+        input = input.extend(vec![(fine_key, bitmap_call(bitmaps::WORD, value.into()))]);
+        let bits = columns.add("bits", Type::Int8);
+        let bit = bitmap_call(bitmaps::BIT, value.into());
+        partial.push((bits, Aggregate::new(AggregateFunction::BitOr, vec![bit], Type::Int8)));
+        let count = columns.add("count", Type::Int8);
+        let counts = bitmap_call(bitmaps::COUNT, bits.into());
+        combining.push((count, Aggregate::new(AggregateFunction::Sum, vec![counts], Type::Int8)));
+        // The sum is NULL for a group that has no value.
+        let count = Expr::Coalesce(vec![count.into(), Expr::bigint(0)]);
+        repairs.extend(distinct.iter().map(|(result, _)| (*result, count.clone())));
+    } else {
+        for (column, Aggregate { function, ty, .. }) in distinct {
+            combining.push((column, Aggregate::new(function, vec![value.into()], ty)));
+        }
     }
-    let fine_keys = keys.iter().copied().chain([value]).unique().collect();
+    let fine_keys = keys.iter().copied().chain([fine_key]).unique().collect();
     input.aggregate(fine_keys, partial).aggregate(keys, combining).extend(repairs)
 }
 
 /// Each branch gives one row for each group, with NULL for the other branches' results.
-fn group_in_branches(input: Logical, keys: Vec<Column>, branches: &[Aggregates], columns: &mut Columns) -> Logical {
+fn group_in_branches(input: Logical, keys: Vec<Column>, branches: &[Branch], columns: &mut Columns) -> Logical {
     // The keys' ids go to the union, which makes those columns anew.
     let cte = columns.add_cte();
     let outputs = input.outputs();
     let (definition, in_definition) = input.duplicate(columns);
-    let results = branches.iter().flatten().map(|(column, _)| *column).collect_vec();
+    let results = branches.iter().flat_map(|branch| &branch.aggregates).map(|(column, _)| *column).collect_vec();
     let mut inputs = Vec::new();
     for branch in branches {
         let Reading { scan, mut renamed } = Reading::new(cte, &outputs, |id| in_definition[&id].id, columns);
-        let aggregates = copy_aggregates(branch, &mut renamed, columns);
-        let grouped = group_twice(scan, keys.iter().map(|key| renamed[&key.id]).collect(), aggregates, columns);
+        let aggregates = copy_aggregates(&branch.aggregates, &mut renamed, columns);
+        let own_keys = keys.iter().map(|key| renamed[&key.id]).collect();
+        let grouped = group_twice(scan, own_keys, Branch { aggregates, ..*branch }, columns);
         let value = |column: &Column| renamed.get(&column.id).map_or(Expr::null(column.ty), |own| (*own).into());
         let row = keys.iter().chain(&results).map(|column| (*column, value(column)));
         inputs.push(union_input(grouped, row, columns));

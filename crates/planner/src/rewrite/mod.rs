@@ -19,7 +19,7 @@ use model::Rule;
 use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
-pub use aggregates::{Combination, combine, expand_postponed, is_postponed};
+pub use aggregates::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
 pub use outer_joins::full_to_left;
 pub use prune::prune;
 pub use pushdown::Pushdown;
