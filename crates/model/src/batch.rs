@@ -142,12 +142,7 @@ pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
 pub fn flat_bytes(array: &dyn Array) -> usize {
     let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
     let variable = if let Some(dictionary) = TextDictionary::of(array) {
-        let offsets = dictionary.values().as_string::<i32>().value_offsets();
-        let length = |key: u32| span(&offsets[key as usize..key as usize + 2]);
-        match dictionary.nulls() {
-            None => dictionary.keys().values().iter().copied().map(length).sum(),
-            Some(_) => dictionary.keys().iter().flatten().map(length).sum(),
-        }
+        dictionary.lengths().into_iter().map(|length| length as usize).sum()
     } else if let Some(text) = array.as_string_opt::<i32>() {
         span(text.value_offsets())
     } else if let Some(bytes) = array.as_binary_opt::<i32>() {

@@ -3,6 +3,7 @@
 //! Arrow can do both, but pays a call for each string and an array for each run. Motions, buckets and sorts move most
 //! of their rows in short strings and short runs, and then those calls cost more than the copying.
 
+use std::borrow::Cow;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use arrow::datatypes::*;
 
 use crate::batch::flatten;
 use crate::dictionary::TextDictionary;
+use crate::masks::{fill_nulls, take_bits, with_nulls_filled};
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
@@ -29,8 +31,11 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
         DataType::Utf8 => take_strings(array.as_string::<i32>(), positions),
         DataType::Binary => take_strings(array.as_binary::<i32>(), positions),
         _ if let Some(text) = TextDictionary::of(array) => take_keys(text, positions).map(TextDictionary::into_array),
-        // The position under a NULL may be out of bounds.
-        _ if positions.null_count() > 0 => Ok(compute::take(array, positions, None)?),
+        _ if array.is_empty() => Ok(compute::take(array, positions, None)?),
+        DataType::Boolean => {
+            let values = take_bits(array.as_boolean().values(), positions.values());
+            Ok(Arc::new(BooleanArray::new(values, take_nulls(array.nulls(), positions))))
+        }
         DataType::Int16 => Ok(Arc::new(take_values::<Int16Type>(array.as_primitive(), positions))),
         DataType::Int32 => Ok(Arc::new(take_values::<Int32Type>(array.as_primitive(), positions))),
         DataType::Int64 => Ok(Arc::new(take_values::<Int64Type>(array.as_primitive(), positions))),
@@ -42,7 +47,7 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
 
 /// Arrow's own `take` would leave a dictionary of no rows without any values.
 fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDictionary> {
-    if positions.null_count() > 0 {
+    if text.rows() == 0 {
         let keys: ArrayRef = Arc::new(text.keys().clone());
         return TextDictionary::new(take(&keys, positions)?.as_primitive().clone(), &text.share_values());
     }
@@ -80,8 +85,16 @@ pub fn prefetch_start(run: &[u8]) {
     (0..run.len().min(1024) + LINE_BYTES).step_by(LINE_BYTES).for_each(|position| prefetch(run, position));
 }
 
+/// The position beneath a NULL may be out of bounds, so it is made 0.
+fn in_bounds(positions: &UInt32Array) -> Cow<'_, [u32]> {
+    match positions.null_count() {
+        0 => Cow::Borrowed(positions.values()),
+        _ => Cow::Owned(with_nulls_filled(positions.values(), positions.nulls(), 0)),
+    }
+}
+
 fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UInt32Array) -> PrimitiveArray<T> {
-    let values = look_up(array.values(), positions.values(), |value| value);
+    let values = look_up(array.values(), &in_bounds(positions), |value| value);
     PrimitiveArray::new(values.into(), take_nulls(array.nulls(), positions))
 }
 
@@ -127,18 +140,8 @@ pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
 
 /// Which of the values at these positions are NULL.
 pub fn take_nulls(nulls: Option<&NullBuffer>, positions: &UInt32Array) -> Option<NullBuffer> {
-    let taken = nulls.filter(|nulls| nulls.null_count() > 0).map(|nulls| {
-        let bits = nulls.validity();
-        let first = nulls.offset();
-        let last = nulls.len() - 1;
-        let bit = |&position: &u32| {
-            let at = first + last.min(position as usize);
-            u64::from(bits[at / 8] >> (at % 8) & 1)
-        };
-        let word = |chunk: &[u32]| chunk.iter().rev().fold(0, |word, position| word << 1 | bit(position));
-        let words: Vec<u64> = positions.values().chunks(64).map(word).collect();
-        NullBuffer::new(BooleanBuffer::new(words.into(), 0, positions.len()))
-    });
+    let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+    let taken = nulls.map(|nulls| NullBuffer::new(take_bits(nulls.inner(), positions.values())));
     NullBuffer::union(taken.as_ref(), positions.nulls()).filter(|nulls| nulls.null_count() > 0)
 }
 
@@ -151,10 +154,12 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
         let start = offsets[position as usize];
         Span { start: start as u32, length: (offsets[position as usize + 1] - start) as u32 }
     };
-    let spans: Vec<Span> = match positions.nulls() {
-        None => positions.values().iter().copied().map(span).collect(),
-        Some(_) => positions.iter().map(|position| position.map(span).unwrap_or_default()).collect(),
+    let mut spans: Vec<Span> = if strings.is_empty() && positions.null_count() == positions.len() {
+        vec![Span::default(); positions.len()]
+    } else {
+        in_bounds(positions).iter().copied().map(span).collect()
     };
+    fill_nulls(&mut spans, positions.nulls(), Span::default());
     let total = spans.iter().map(|span| span.length as usize).sum();
     check_length(total)?;
 
@@ -173,6 +178,7 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
 
 /// Where a string lies among its array's bytes.
 #[derive(Clone, Copy, Default)]
+#[repr(align(8))]
 struct Span {
     start: u32,
     length: u32,

@@ -18,6 +18,7 @@ use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, StringArray, UInt3
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, UInt32Type};
 
+use crate::masks::fill_nulls;
 use crate::{Result, SqlError};
 
 /// What the keys of a [`TextDictionary`] stand for: one or more strings, none of them NULL.
@@ -94,6 +95,15 @@ impl TextDictionary {
 
     pub fn rows(&self) -> usize {
         self.keys().len()
+    }
+
+    /// The length of each row's string in bytes, or 0 for a NULL.
+    pub fn lengths(&self) -> Vec<u32> {
+        let offsets = self.values().as_string::<i32>().value_offsets();
+        let length = |&key: &u32| (offsets[key as usize + 1] - offsets[key as usize]) as u32;
+        let mut lengths: Vec<u32> = self.keys().values().iter().map(length).collect();
+        fill_nulls(&mut lengths, self.nulls(), 0);
+        lengths
     }
 
     /// The values as a flat column.

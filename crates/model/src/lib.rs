@@ -15,6 +15,7 @@ mod error;
 mod format;
 mod ids;
 mod lock;
+pub mod masks;
 pub mod oids;
 mod released_rules;
 mod rules;

@@ -29,8 +29,8 @@ impl Widths {
             widths.fixed += column.data_type().primitive_width().unwrap_or(4);
             let dictionary = TextDictionary::of(column);
             let Some(offsets) = offsets(dictionary.map_or(column, |dictionary| dictionary.values())) else { continue };
-            match (offsets.len() / 8 <= column.len()).then(|| longest_string(offsets)) {
-                Some(longest @ ..=SHORT_STRING) => widths.fixed += longest,
+            match widest_value(column) {
+                longest @ ..=SHORT_STRING => widths.fixed += longest,
                 _ => widths.variable.push((offsets.clone(), dictionary.map(|dictionary| dictionary.keys().clone()))),
             }
         }
@@ -80,10 +80,7 @@ pub fn widest_value(array: &dyn Array) -> usize {
         return offsets(array).map_or_else(fixed, |offsets| longest_string(offsets));
     };
     match offsets(dictionary.values()) {
-        Some(offsets) if offsets.len() > 8 * array.len() => {
-            let length = |key: u32| (offsets[key as usize + 1] - offsets[key as usize]) as usize;
-            dictionary.keys().iter().flatten().map(length).max().unwrap_or(0)
-        }
+        Some(offsets) if offsets.len() > 8 * array.len() => dictionary.lengths().into_iter().fold(0, u32::max) as usize,
         _ => widest_value(dictionary.values()),
     }
 }

@@ -11,9 +11,12 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::SortKey;
 use model::batch::{comparable, flatten};
+use model::copying::look_up;
 use model::dictionary::TextDictionary;
+use model::masks::{self, mask_of, with_nulls_filled};
 use model::{Batch, Layout, Result};
 
+use super::interner::hash_at;
 use super::mix;
 use super::projection::Projection;
 
@@ -89,6 +92,30 @@ impl Key {
         if order.descending { ascending.reverse() } else { ascending }
     }
 
+    /// Compares the `chosen` rows with the first row of `bound`. Returns those that are before it, and those that are equal.
+    pub fn compare_all(&self, chosen: &BooleanBuffer, bound: &Key, order: Order) -> (BooleanBuffer, BooleanBuffer) {
+        let none = || BooleanBuffer::new_unset(chosen.len());
+        let valid = self.nulls.as_ref().map_or_else(|| chosen.clone(), |nulls| chosen & nulls.inner());
+        let null = chosen ^ &valid;
+        if bound.is_null(0) {
+            return (if order.nulls_first { none() } else { valid }, null);
+        }
+        let (before, equal) = match (&self.values, &bound.values) {
+            (KeyValues::Lanes(lanes), KeyValues::Lanes(bounds)) if lanes.len() == 1 => {
+                let flip = -i64::from(order.descending);
+                let bound = bounds[0][0];
+                (mask_of(&lanes[0], |value| value ^ flip < bound ^ flip), mask_of(&lanes[0], |value| value == bound))
+            }
+            _ => {
+                let mut orderings = vec![Ordering::Greater; chosen.len()];
+                valid.set_indices().for_each(|row| orderings[row] = self.compare(row, bound, 0, order));
+                (mask_of(&orderings, Ordering::is_lt), mask_of(&orderings, Ordering::is_eq))
+            }
+        };
+        let before = &before & &valid;
+        (if order.nulls_first { &before | &null } else { before }, &equal & &valid)
+    }
+
     /// A number for each row, which never falls as rows rise in this order. Rows that differ may have the same.
     pub fn scores(&self, order: Order) -> Vec<i64> {
         let prefix = |string: &[u8]| {
@@ -114,7 +141,7 @@ impl Key {
             scores.iter_mut().for_each(|score| *score = !*score);
         }
         let for_null = if order.nulls_first { i64::MIN } else { i64::MAX };
-        self.nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| scores[row] = for_null));
+        masks::fill_nulls(&mut scores, self.nulls.as_ref(), for_null);
         scores
     }
 
@@ -140,37 +167,33 @@ impl Key {
         let after = nulls.inner().slice(1, pairs);
         &(&before ^ &after) | &(&differs & &after)
     }
-
-    /// Mixes each row's value into its hash.
-    fn hash_into(&self, hashes: &mut [u64]) {
-        match &self.values {
-            KeyValues::Lanes(lanes) => {
-                for lane in lanes {
-                    let lane = fill_nulls(lane, self.nulls.as_ref(), 0);
-                    hashes.iter_mut().zip(lane.iter()).for_each(|(hash, &value)| *hash = mix(*hash ^ value as u64));
-                }
-                if let Some(nulls) = &self.nulls {
-                    (!nulls.inner()).set_indices().for_each(|row| hashes[row] = mix(hashes[row]));
-                }
-            }
-            KeyValues::Bytes(bytes) => {
-                for (hash, value) in hashes.iter_mut().zip(bytes) {
-                    *hash = mix(*hash ^ value.map_or(0, hash_bytes));
-                }
-            }
-        }
-    }
 }
 
 /// Mixes each row's value into its hash. A dictionary's values are hashed once, if that is less work.
 pub fn hash_into(array: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
-    let Some(text) = TextDictionary::of(array).filter(|text| text.values().len() < text.rows()) else {
-        return Key::new(array).map(|key| key.hash_into(hashes));
+    /// Any number would do, but 0 would put NULL with the commonest value.
+    const NULL: i64 = 0x3c6e_f372_fe94_f82b;
+    let nulls = nulls_of(array);
+    let each = |strings: &BinaryArray| (0..strings.len()).map(|row| hash_at(strings, row)).collect::<Vec<_>>();
+    let mut own = match (TextDictionary::of(array), Layout::of(array)) {
+        (Some(text), _) if text.values().len() < text.rows() => {
+            look_up(&each(&as_bytes(text.values())), text.keys().values(), |hash| hash)
+        }
+        (Some(text), _) => {
+            let strings = as_bytes(text.values());
+            text.keys().values().iter().map(|&key| hash_at(&strings, key as usize)).collect()
+        }
+        (None, Layout::Text | Layout::Bytes) => each(&as_bytes(array)),
+        (None, _) => {
+            for lane in lanes(array) {
+                let lane = fill_nulls(&lane, nulls, NULL);
+                hashes.iter_mut().zip(lane.iter()).for_each(|(hash, &value)| *hash = mix(*hash ^ value as u64));
+            }
+            return Ok(());
+        }
     };
-    let known: Vec<u64> = as_bytes(text.values()).iter().map(|value| value.map_or(0, hash_bytes)).collect();
-    for (hash, key) in hashes.iter_mut().zip(text.keys()) {
-        *hash = mix(*hash ^ key.map_or(0, |key| known[key as usize]));
-    }
+    masks::fill_nulls(&mut own, nulls, NULL as u64);
+    hashes.iter_mut().zip(own).for_each(|(hash, own)| *hash = mix(*hash ^ own));
     Ok(())
 }
 
@@ -214,10 +237,7 @@ pub fn as_bytes(array: &ArrayRef) -> BinaryArray {
 }
 
 pub fn fill_nulls(lane: &Lane, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
-    let Some(nulls) = nulls else { return lane.clone() };
-    let mut filled = lane.to_vec();
-    (!nulls.inner()).set_indices().for_each(|row| filled[row] = filler);
-    filled.into()
+    if nulls.is_none() { lane.clone() } else { with_nulls_filled(lane, nulls, filler).into() }
 }
 
 /// A filler that does not widen the lane's range.
@@ -238,7 +258,11 @@ pub fn lanes(array: &ArrayRef) -> Vec<Lane> {
     let unsigned = |bits: u64| bits as i64 ^ i64::MIN;
     let array = &comparable(array);
     match Layout::of(array) {
-        Layout::Bool => vec![array.as_boolean().values().iter().map(i64::from).collect()],
+        Layout::Bool => {
+            let mut ones = vec![1; array.len()];
+            masks::fill_nulls(&mut ones, Some(&NullBuffer::new(array.as_boolean().values().clone())), 0);
+            vec![ones.into()]
+        }
         Layout::I16 => vec![lane::<Int16Type>(array, i64::from)],
         Layout::I32 => vec![lane::<Int32Type>(array, i64::from)],
         Layout::I64 => vec![array.as_primitive::<Int64Type>().values().clone()],

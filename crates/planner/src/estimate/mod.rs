@@ -22,6 +22,8 @@ use crate::scalar::widened_column;
 
 /// How many of two columns' frequent values are compared to estimate their join.
 const COMPARED_VALUES: usize = 8;
+/// A key's value is still called frequent after a grouping if it may be in this share of the groups.
+const LEAST_GROUPED_SHARE: f64 = 0.01;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -302,11 +304,16 @@ impl Profile {
     pub fn group(&self, keys: &[Column]) -> Profile {
         let mut columns: BTreeMap<_, _> = keys.iter().map(|key| (key.id, self.of(&(*key).into()))).collect();
         let rows = combinations(columns.values(), self.rows);
-        for column in columns.values_mut() {
+        let ungrouped = columns.clone();
+        for (id, column) in &mut columns {
             // However common a value was, it is now in no more rows than the other keys have combinations.
-            let most = (1.0 / column.distinct).max(keys.len().saturating_sub(1) as f64 / rows.sqrt()).min(1.0);
+            let others = ungrouped.iter().filter(|(other, _)| *other != id).map(|(_, other)| other);
+            let has_common_value = column.null_fraction > 0.0 || !column.frequent.is_empty();
+            let most = if has_common_value { (combinations(others, self.rows) / rows).min(1.0) } else { 0.0 };
             column.null_fraction = column.null_fraction.min(most);
-            column.frequent = Rc::new([]);
+            let frequent = column.frequent.iter().map(|(value, share)| (value.clone(), share.min(most)));
+            column.frequent =
+                frequent.filter(|(_, share)| *share > LEAST_GROUPED_SHARE.max(2.0 / column.distinct)).collect();
             column.distinct = column.distinct.min(rows);
             column.origin.rows = column.origin.rows.min(rows);
         }

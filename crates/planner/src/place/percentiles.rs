@@ -12,7 +12,7 @@ use plan::physical::{Coarsen, Operator};
 use super::Planner;
 use super::aggregate::Grouping;
 use crate::cost;
-use crate::estimate::{Profile, combinations};
+use crate::estimate::{Profile, drawn};
 use crate::path::Path;
 use crate::rewrite::{Combination, combine};
 
@@ -84,9 +84,10 @@ impl Planner<'_> {
     ) -> (Path, Column) {
         let column = self.columns.add("value", value.ty());
         let partition_by = grouping.keys.iter().map(|key| Expr::from(*key)).collect_vec();
-        let fine_keys = partition_by.iter().chain([value]).map(|key| profile.of(key)).collect_vec();
-        let are_many =
-            combinations(&fine_keys, profile.rows) > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
+        // Coarsening does little for small groups, so only those that are about as large as the largest count.
+        let largest_share: f64 = partition_by.iter().map(|key| profile.of(key).largest_share()).product();
+        let fine_groups = drawn(profile.of(value).distinct / largest_share, profile.rows);
+        let are_many = fine_groups > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
         let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening))
         else {
             let computed = [(column, value.clone())];

@@ -71,7 +71,8 @@ fn distinct_argument(aggregate: &Aggregate) -> Option<Expr> {
 pub fn bitmap_word(aggregate: &Aggregate) -> Option<Expr> {
     let [argument] = aggregate.args.as_slice() else { return None };
     let is_counted = aggregate.distinct && aggregate.function == AggregateFunction::Count;
-    (is_counted && matches!(argument.ty(), Type::Int4 | Type::Int8)).then(|| bitmap_call(bitmaps::WORD, argument.clone()))
+    (is_counted && matches!(argument.ty(), Type::Int4 | Type::Int8))
+        .then(|| bitmap_call(bitmaps::WORD, argument.clone()))
 }
 
 fn bitmap_call(name: &str, integer: Expr) -> Expr {
@@ -102,7 +103,8 @@ pub fn is_postponed(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: 
     let others = || aggregates.iter().map(|(_, aggregate)| aggregate).filter(|aggregate| !aggregate.is_decomposable());
     let may_use_bitmaps =
         rules.is_enabled(Rule::BitmapDistinctCount) && others().any(|aggregate| bitmap_word(aggregate).is_some());
-    (may_use_bitmaps || may_be_single_stage(keys, aggregates, rules)) && rules.is_enabled(Rule::DistinctAggregateExpansion)
+    (may_use_bitmaps || may_be_single_stage(keys, aggregates, rules))
+        && rules.is_enabled(Rule::DistinctAggregateExpansion)
 }
 
 /// Whether a grouping has keys and DISTINCT counts or sums, and no other aggregate that needs its groups whole.
@@ -132,7 +134,14 @@ pub fn expand_postponed(
     expanded
 }
 
-fn expand(input: Logical, keys: Vec<Column>, aggregates: Aggregates, dense: &[ColumnId], columns: &mut Columns, rules: &Rules) -> Logical {
+fn expand(
+    input: Logical,
+    keys: Vec<Column>,
+    aggregates: Aggregates,
+    dense: &[ColumnId],
+    columns: &mut Columns,
+    rules: &Rules,
+) -> Logical {
     if aggregates.iter().all(|(_, aggregate)| distinct_argument(aggregate).is_none())
         || !rules.try_fire(Rule::DistinctAggregateExpansion)
     {

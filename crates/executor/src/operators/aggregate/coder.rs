@@ -11,8 +11,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
 use model::batch::flat_bytes;
-use model::copying::{look_up, take};
+use model::copying::{look_up, positions_of, take};
 use model::dictionary::{DictionaryValues, TextDictionary};
+use model::masks::{self, with_nulls_filled};
 use model::{Layout, Result};
 
 use super::fold::strings_as;
@@ -89,6 +90,13 @@ impl Coder {
             (Layout::I16, None) => codes.push(Codes::Short(array.as_primitive::<Int16Type>().values().clone())),
             (Layout::I32, None) => codes.push(Codes::Narrow(array.as_primitive::<Int32Type>().values().clone())),
             (_, None) => codes.extend(lanes(array).into_iter().map(Codes::Wide)),
+            (Layout::I32, Some(valid)) => {
+                let values = array.as_primitive::<Int32Type>().values();
+                if fillers.is_empty() {
+                    fillers.push(valid.valid_indices().next().map_or(0, |row| values[row].into()));
+                }
+                codes.push(Codes::Narrow(with_nulls_filled(values, nulls, fillers[0] as i32).into()));
+            }
             (_, Some(_)) => {
                 let lanes = lanes(array);
                 if fillers.is_empty() {
@@ -98,7 +106,11 @@ impl Coder {
                 codes.extend(filled.map(Codes::Wide));
             }
         }
-        let flags = |nulls: &NullBuffer| Codes::Short(nulls.iter().map(|is_valid| i16::from(!is_valid)).collect());
+        let flags = |nulls: &NullBuffer| {
+            let mut flags = vec![0; nulls.len()];
+            masks::fill_nulls(&mut flags, Some(nulls), 1);
+            Codes::Narrow(flags.into())
+        };
         codes.push(nulls.map_or(Codes::Zeros, flags));
         Ok(())
     }
@@ -161,25 +173,23 @@ impl StringCoder {
         if self.memo.is_in_order && nulls.is_none() {
             return Ok(Codes::Positions(keys.clone()));
         }
-        let mut codes: Vec<i32> = match nulls {
-            None if !known.is_empty() => look_up(known, keys, i32::from),
-            _ => keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect(),
-        };
-        if nulls.is_some() || codes.contains(&0) {
-            for (row, (code, &key)) in codes.iter_mut().zip(keys).enumerate() {
-                if nulls.is_some_and(|nulls| nulls.is_null(row)) {
-                    *code = 0;
-                } else if *code == 0 {
-                    let mut unremembered = 0;
-                    let remembered = known.get_mut(key as usize).unwrap_or(&mut unremembered);
-                    *code = match *remembered {
-                        0 => self.interner.intern(&values, key as usize) as i32,
-                        remembered => remembered.into(),
-                    };
-                    *remembered = u16::try_from(*code).unwrap_or(0);
-                }
+        let mut codes: Vec<i32> = if known.is_empty() { vec![0; keys.len()] } else { look_up(known, keys, i32::from) };
+        // For now a NULL has a code that is not 0, so that the string beneath it is not interned.
+        masks::fill_nulls(&mut codes, nulls, 1);
+        if codes.contains(&0) {
+            for row in positions_of(&masks::mask_of(&codes, |code| code == 0)) {
+                let key = keys[row as usize] as usize;
+                let mut unremembered = 0;
+                let remembered = known.get_mut(key).unwrap_or(&mut unremembered);
+                let code = match *remembered {
+                    0 => self.interner.intern(&values, key) as i32,
+                    remembered => remembered.into(),
+                };
+                *remembered = u16::try_from(code).unwrap_or(0);
+                codes[row as usize] = code;
             }
         }
+        masks::fill_nulls(&mut codes, nulls, 0);
         Ok(Codes::Narrow(codes.into()))
     }
 

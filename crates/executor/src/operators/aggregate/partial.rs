@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use model::{Batch, Layout, Result, Rule, Rules};
+use model::{Batch, Result, Rule, Rules};
 
 use super::Aggregation;
 use super::table::Table;
@@ -93,9 +93,9 @@ impl Partial {
             && self.table.rows_in(typical.clone()) * self.groups_worth_holding() < batch.rows() * typical.len();
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
-            // A table that left the cache, or that copies strings, costs about as much as moving a row does.
-            let is_cheap = is_stale && !self.aggregation.spec.keys.contains(&Layout::Text);
-            let least_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
+            // A table that left the cache costs about as much as moving a row does. One that did not is worth a smaller
+            // saving, which is often all in a few frequent groups that would otherwise burden one segment.
+            let least_saving = if is_stale && self.destination == Destination::Downstream { 4 } else { 2 };
             if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
                 self.rows_to_bypass = self.bypass_factor * rows;
                 self.bypass_factor = (2 * self.bypass_factor).min(MOST_BYPASS_FACTOR);

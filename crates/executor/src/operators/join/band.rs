@@ -81,9 +81,11 @@ impl Band {
         for spans in spans.chunks_mut(CACHED_ROWS) {
             spans.iter().for_each(|(_, span)| prefetch(bounds, span.start));
             for (row, span) in spans {
-                let group = &bounds[span.clone()];
-                let first = count_leading(group, |&(_, highest)| highest < passes[*row as usize]);
-                let end = count_leading(group, |&(floor, _)| floor <= reaches[*row as usize]);
+                let onward = &bounds[span.start..];
+                let passed = passes[*row as usize];
+                let reached = reaches[*row as usize];
+                let first = count_leading(onward, span.len(), |&(_, highest)| highest < passed);
+                let end = count_leading(onward, span.len(), |&(floor, _)| floor <= reached);
                 *span = span.start + first..span.start + end.max(first);
             }
         }
@@ -91,13 +93,17 @@ impl Band {
     }
 }
 
-/// How many entries satisfy `is_before`, given that those come first. Counting a few beats searching them.
+/// How many of the first `count` entries satisfy `is_before`, given that those come first. Testing a fixed few takes no
+/// branch, and so beats searching them.
 #[inline(always)]
-fn count_leading<T>(entries: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    if entries.len() <= 16 {
-        entries.iter().filter(|entry| is_before(entry)).count()
-    } else {
-        entries.partition_point(is_before)
+fn count_leading<T>(entries: &[T], count: usize, is_before: impl Fn(&T) -> bool) -> usize {
+    const FEW: usize = 8;
+    match entries.first_chunk::<FEW>() {
+        Some(few) if count <= FEW => {
+            let tests = few.iter().rev().fold(0u32, |tests, entry| tests << 1 | u32::from(is_before(entry)));
+            count.min(tests.trailing_ones() as usize)
+        }
+        _ => entries[..count].partition_point(is_before),
     }
 }
 

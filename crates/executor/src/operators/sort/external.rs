@@ -18,7 +18,7 @@ use super::merge::{Merge, MergeStep};
 use super::permutation::{grouped_positions, scratch_bytes};
 use crate::operator::Setup;
 use crate::rowset::block::{self, BLOCK_BYTES, Widths, no_rows};
-use crate::rowset::key::{Key, KeyValues, Order, compare_rows};
+use crate::rowset::key::{Key, Order};
 use crate::rowset::may_hold;
 
 /// What a sorter gathers, with its scratch space, even if it is lent nothing.
@@ -126,21 +126,17 @@ impl Sorter {
 
     fn before_threshold(&self, batch: Batch) -> Result<Batch> {
         let Some(threshold) = &self.threshold else { return Ok(batch) };
-        let keys = Key::of_batch(&batch, &self.order)?;
-        let is_before = |row| compare_rows(&keys, row, threshold, 0, &self.order).is_lt();
-        let keep = match (keys.first(), threshold.first()) {
-            (
-                Some(Key { values: KeyValues::Lanes(lanes), nulls: None }),
-                Some(Key { values: KeyValues::Lanes(bounds), nulls: None }),
-            ) if lanes.len() == 1 => {
-                let flip = -i64::from(self.order[0].descending);
-                let lane = &lanes[0][..];
-                let bound = bounds[0][0] ^ flip;
-                BooleanBuffer::collect_bool(batch.rows(), |row| lane[row] ^ flip <= bound && is_before(row))
+        let mut before = BooleanBuffer::new_unset(batch.rows());
+        let mut tied = BooleanBuffer::new_set(batch.rows());
+        for (&order, bound) in self.order.iter().zip(threshold) {
+            let (earlier, equal) = Key::new(batch.column(order.column))?.compare_all(&tied, bound, order);
+            before = &before | &earlier;
+            tied = equal;
+            if tied.count_set_bits() == 0 {
+                break;
             }
-            _ => BooleanBuffer::collect_bool(batch.rows(), is_before),
-        };
-        batch.filter(&BooleanArray::from(keep))
+        }
+        batch.filter(&BooleanArray::from(before))
     }
 
     fn gather(&mut self, batch: Batch) -> Result<()> {

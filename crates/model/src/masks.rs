@@ -1,0 +1,101 @@
+//! Goes between values and masks of one bit for each row, without a branch for each row.
+//!
+//! NULLs and matches come in no pattern, so a loop that tests each bit mostly waits for wrong guesses to be undone.
+//! It is far cheaper to compute something for every row, and then to overwrite the results that are not wanted.
+
+use std::hint::select_unpredictable;
+
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+
+/// Tests every value. The tests are written as bytes and then gathered into bits, so that both steps are vectorised.
+#[inline]
+pub fn mask_of<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
+    let mut words = Vec::with_capacity(values.len().div_ceil(64));
+    let (chunks, rest) = values.as_chunks::<64>();
+    for chunk in chunks {
+        let mut passed = [0; 64];
+        for (passed, &value) in passed.iter_mut().zip(chunk) {
+            *passed = if test(value) { 0xff } else { 0 };
+        }
+        words.push(top_bits(&passed));
+    }
+    if !rest.is_empty() {
+        words.push(rest.iter().rev().fold(0, |word, &value| word << 1 | u64::from(test(value))));
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
+#[cfg(target_feature = "avx2")]
+#[inline]
+fn top_bits(bytes: &[u8; 64]) -> u64 {
+    use std::arch::x86_64::*;
+    // SAFETY: AVX2 is enabled, and each load is of one half of `bytes`.
+    let half = |at: usize| unsafe { _mm256_movemask_epi8(_mm256_loadu_si256(bytes[at..].as_ptr().cast())) as u32 };
+    u64::from(half(0)) | u64::from(half(32)) << 32
+}
+
+#[cfg(not(target_feature = "avx2"))]
+#[inline]
+fn top_bits(bytes: &[u8; 64]) -> u64 {
+    bytes.iter().rev().fold(0, |word, byte| word << 1 | u64::from(byte >> 7))
+}
+
+/// Sets the value of each NULL row to `filler`.
+#[inline]
+pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: Option<&NullBuffer>, filler: T) {
+    let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) else { return };
+    assert_eq!(values.len(), nulls.len(), "each row has a bit");
+    let fill = |values: &mut [T], valid: u32| {
+        for (bit, value) in (0..u32::BITS).zip(values) {
+            *value = select_unpredictable(valid & 1 << bit != 0, *value, filler);
+        }
+    };
+    let words = nulls.inner().bit_chunks();
+    let (chunks, rest) = values.as_chunks_mut::<64>();
+    for (chunk, valid) in chunks.iter_mut().zip(words.iter()) {
+        fill(&mut chunk[..32], valid as u32);
+        fill(&mut chunk[32..], (valid >> 32) as u32);
+    }
+    for (half, shift) in rest.chunks_mut(32).zip([0, 32]) {
+        fill(half, (words.remainder_bits() >> shift) as u32);
+    }
+}
+
+/// A copy of the values, with `filler` in each NULL row.
+#[inline]
+pub fn with_nulls_filled<T: Copy>(values: &[T], nulls: Option<&NullBuffer>, filler: T) -> Vec<T> {
+    let mut filled = values.to_vec();
+    fill_nulls(&mut filled, nulls, filler);
+    filled
+}
+
+/// The bits at these positions. A position beyond the last gives the last bit, of which there must be one.
+pub fn take_bits(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
+    let last = bits.len().checked_sub(1).expect("there is a bit");
+    let first = bits.offset();
+    let bytes = &bits.values()[..=(first + last) / 8];
+    mask_of(positions, |position| {
+        let at = first + last.min(position as usize);
+        // SAFETY: `at` is at most `first + last`, whose byte is the last of `bytes`.
+        unsafe { bytes.get_unchecked(at / 8) >> (at % 8) & 1 == 1 }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn masks_of_any_length_and_offset_are_read_as_one_bit_at_a_time() {
+        let all = BooleanBuffer::collect_bool(300, |row| row * row % 7 < 3);
+        for (offset, rows) in [(0, 1), (3, 31), (5, 33), (8, 64), (13, 97), (70, 230)] {
+            let bits = all.slice(offset, rows);
+            let numbers: Vec<u32> = (0..rows as u32).collect();
+            let filled = with_nulls_filled(&numbers, Some(&NullBuffer::new(bits.clone())), 999);
+            assert!(filled.iter().enumerate().all(|(row, &it)| it == if bits.value(row) { row as u32 } else { 999 }));
+            let taken = take_bits(&bits, &filled);
+            assert!((0..rows).all(|row| taken.value(row) == (bits.value(row) || bits.value(rows - 1))));
+            assert_eq!(take_bits(&bits, &numbers), bits);
+        }
+    }
+}
