@@ -7,13 +7,14 @@
 //!
 //! The rest of the policy decides who waits for whom. There are three lanes:
 //!
-//! - **Short** queries have a quarter of the pool to themselves.
+//! - **Short** queries have a quarter of the pool to themselves. One that proves to be long is moved to the long lane as
+//!   soon as that has memory for it.
 //! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
 //!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
 //!   the last one's size is kept free.
-//! - **Long** queries are sorted into classes by their estimated work, each class four times the last. A few of each
-//!   class run at once: enough to keep the processors busy, and few enough to spill little. So a query waits only for
-//!   others of its own size, in order of arrival.
+//! - **Long** queries take a few *places* in order of arrival: enough to keep the processors busy, and few enough to
+//!   spill little. They are also sorted into classes by their estimated work, each class four times the last, and every
+//!   class is sure of some places. So a query never waits for much larger ones to end.
 //!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
 //! wait with it.
@@ -33,7 +34,10 @@ use tokio::sync::oneshot;
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);
 const CLASS_RATIO: u128 = 4;
-const RUNNING_IN_A_CLASS: usize = 4;
+/// While fewer long queries than this are running, any may start.
+const PLACES: usize = 8;
+/// While fewer of its own class than this are running, a long query may start however many others are.
+const PLACES_OF_A_CLASS: usize = 2;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
@@ -60,10 +64,23 @@ enum Lane {
     Long,
 }
 
+struct Running {
+    demand: Demand,
+    lane: Lane,
+    since: Instant,
+}
+
+impl Running {
+    /// Its estimated work, or more if it has overstayed.
+    fn work(&self, now: Instant) -> Duration {
+        self.demand.work.max((now - self.since) / OVERSTAY)
+    }
+}
+
 /// The policy, without clocks or tasks. The running and the waiting queries are both keyed by order of arrival.
 struct Queue<T> {
     pool: usize,
-    running: BTreeMap<u64, (Demand, Instant)>,
+    running: BTreeMap<u64, Running>,
     waiting: BTreeMap<u64, (Demand, T)>,
     arrivals: u64,
     /// What long queries leave free for the next load.
@@ -95,26 +112,45 @@ impl<T> Queue<T> {
 
     /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
-        let first_in = |lane: Lane| {
-            let mut due = self
-                .waiting
-                .iter()
-                .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, now));
-            let first = due.next()?;
-            let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
-            Some(near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first))
-        };
-        let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
-        let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe);
-        let (&place, _) =
-            firsts.into_iter().flatten().chain(probes).find(|(_, (demand, _))| self.has_memory(demand))?;
+        self.demote(now);
+        let long_or_load = self.first_in(Lane::Load, now).or_else(|| self.first_in(Lane::Long, now));
+        let firsts = [self.first_in(Lane::Short, now), long_or_load];
+        let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe).map(|(place, _)| *place);
+        let place = firsts.into_iter().flatten().chain(probes).find(|place| {
+            let (demand, _) = &self.waiting[place];
+            self.has_memory(self.lane(demand), demand.memory.minimum)
+        })?;
         let (demand, waiter) = self.waiting.remove(&place)?;
-        self.running.insert(place, (demand, now));
+        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now });
         assert!(
-            self.running.values().map(|(demand, _)| demand.memory.minimum).sum::<usize>() <= self.pool,
+            self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
             "the running queries were promised more memory than a segment has"
         );
         Some(waiter)
+    }
+
+    /// The waiting query that is next in a lane, if it is the turn of any.
+    fn first_in(&self, lane: Lane, now: Instant) -> Option<u64> {
+        let mut due = self
+            .waiting
+            .iter()
+            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, now));
+        let first = due.next()?;
+        let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
+        Some(*near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first).0)
+    }
+
+    /// Moves the short queries that have overstayed to the long lane, which frees their memory for other short ones.
+    /// They do not take memory for which a load, or a long query that came before them, is waiting.
+    fn demote(&mut self, now: Instant) {
+        let has_overstayed = |running: &Running| running.lane == Lane::Short && running.work(now) >= SHORT_WORK;
+        while let Some((&place, running)) = self.running.iter().find(|(_, running)| has_overstayed(running))
+            && self.has_memory(Lane::Long, running.demand.memory.minimum)
+            && self.first_in(Lane::Load, now).is_none()
+            && self.first_in(Lane::Long, now).is_none_or(|first| place < first)
+        {
+            self.running.entry(place).and_modify(|running| running.lane = Lane::Long);
+        }
     }
 
     fn lane(&self, demand: &Demand) -> Lane {
@@ -133,22 +169,20 @@ impl<T> Queue<T> {
                 held == 0 || held + demand.memory.minimum <= self.main_pool() / 2
             }
             Lane::Long => {
-                let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
-                let peers = self
-                    .running_in(Lane::Long)
-                    .filter(|running| !running.0.is_probe && class_now(running) == class(demand.work));
+                let others = || self.running_in(Lane::Long).filter(|running| !running.demand.is_probe);
+                let peers = others().filter(|running| class(running.work(now)) == class(demand.work));
+                let has_place = others().count() < PLACES || peers.count() < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
-                (demand.blocks_others || peers.count() < RUNNING_IN_A_CLASS)
+                (demand.blocks_others || has_place)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
             }
         }
     }
 
-    fn has_memory(&self, demand: &Demand) -> bool {
-        let minimum = demand.memory.minimum;
+    fn has_memory(&self, lane: Lane, minimum: usize) -> bool {
         let loads = self.held_by(Lane::Load);
         let long = self.held_by(Lane::Long);
-        match self.lane(demand) {
+        match lane {
             Lane::Short => self.held_by(Lane::Short) + minimum <= self.pool - self.main_pool(),
             // Only a long query that runs alone may take the room kept for loads. Otherwise it might never run.
             Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
@@ -156,12 +190,12 @@ impl<T> Queue<T> {
         }
     }
 
-    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &(Demand, Instant)> {
-        self.running.values().filter(move |(demand, _)| self.lane(demand) == lane)
+    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &Running> {
+        self.running.values().filter(move |running| running.lane == lane)
     }
 
     fn held_by(&self, lane: Lane) -> usize {
-        self.running_in(lane).map(|(demand, _)| demand.memory.minimum).sum()
+        self.running_in(lane).map(|running| running.demand.memory.minimum).sum()
     }
 
     /// The part of the pool that loads and long queries share.
@@ -283,16 +317,46 @@ mod tests {
     fn a_medium_query_does_not_wait_for_heavy_ones() {
         let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); 10]);
         queue.join(demand(1, 50), "medium");
-        assert_eq!(started(&mut queue, Instant::now()), [&["heavy"; RUNNING_IN_A_CLASS][..], &["medium"]].concat());
+        assert_eq!(started(&mut queue, Instant::now()), [&["heavy"; PLACES][..], &["medium"]].concat());
     }
 
     #[test]
     fn nor_for_long_for_heavy_ones_that_were_taken_for_medium() {
-        let mut queue = queue_of(&[(demand(1, 50), "endless"); RUNNING_IN_A_CLASS]);
+        let mut queue = queue_of(&[(demand(1, 50), "endless"); PLACES]);
         let now = Instant::now();
         queue.join(demand(1, 50), "medium");
         assert!(!started(&mut queue, now).contains(&"medium"));
         assert_eq!(started(&mut queue, now + Duration::from_secs(10)), ["medium"]);
+    }
+
+    #[test]
+    fn a_short_query_does_not_wait_for_long_ones_that_were_taken_for_short() {
+        let mut queue = queue_of(&[(demand(12, 1), "endless"), (demand(12, 1), "endless"), (demand(12, 1), "short")]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["endless", "endless"]);
+        assert_eq!(started(&mut queue, now + Duration::from_secs(2)), ["short"]);
+    }
+
+    #[test]
+    fn those_cannot_starve_a_large_query_by_moving_to_its_lane() {
+        let large = demand(70, 1000);
+        let mut queue = queue_of(&[(demand(10, 1000), "long"), (large, "large"), (demand(12, 1), "endless")]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["endless", "long"]);
+        let later = now + Duration::from_secs(2);
+        assert!(started(&mut queue, later).is_empty());
+        queue.leave(1);
+        assert_eq!(started(&mut queue, later), ["large"]);
+    }
+
+    #[test]
+    fn a_place_goes_to_the_query_that_has_waited_longest_once_each_class_has_its_own() {
+        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); PLACES + 1]);
+        (0..=PLACES_OF_A_CLASS).for_each(|_| _ = queue.join(demand(1, 50), "medium"));
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now).len(), PLACES + PLACES_OF_A_CLASS);
+        (1..=PLACES_OF_A_CLASS + 1).for_each(|place| queue.leave(place as u64));
+        assert_eq!(started(&mut queue, now), ["heavy"]);
     }
 
     #[test]
@@ -339,8 +403,8 @@ mod tests {
         let probe = Demand { is_probe: true, ..demand(1, 1000) };
         let mut queue = queue_of(&[(probe, "probe"), (demand(1, 1000), "slow")]);
         assert_eq!(started(&mut queue, Instant::now()), ["slow", "probe"]);
-        (0..RUNNING_IN_A_CLASS).for_each(|_| _ = queue.join(demand(1, 1000), "later"));
-        assert_eq!(started(&mut queue, Instant::now()), ["later"; RUNNING_IN_A_CLASS - 1]);
+        (0..PLACES).for_each(|_| _ = queue.join(demand(1, 1000), "later"));
+        assert_eq!(started(&mut queue, Instant::now()), ["later"; PLACES - 1]);
     }
 
     #[test]
