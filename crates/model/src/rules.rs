@@ -64,6 +64,8 @@ pub enum Rule {
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
     GroupingSetReuse,
+    /// Computes grouping sets that have one DISTINCT argument from a grouping by all of their keys and that argument.
+    DistinctGroupingSetReuse,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
     /// Copies a WITH query that only filters and projects a table to each of its references.
@@ -231,6 +233,8 @@ pub enum Rule {
     HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
     PerfectHashGrouping,
+    /// Finds the group of a batch's rows once, and adds them up in registers, when they all have the same keys.
+    SingleGroupBatches,
     /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.

@@ -114,6 +114,12 @@ SELECT string_agg(DISTINCT name, ',' ORDER BY name), min(DISTINCT id) FROM dim;
 SELECT a, b, count(*) FROM tiny GROUP BY CUBE (a, b);
 -- does not fire: grouping_set_reuse
 SELECT a, count(DISTINCT b) FROM tiny GROUP BY ROLLUP (a);
+-- fires: distinct_grouping_set_reuse
+SELECT tag, d % 3, count(DISTINCT sparse), sum(DISTINCT sparse), count(*), max(amount) FROM fact GROUP BY CUBE (tag, d % 3);
+-- fires: distinct_grouping_set_reuse
+SELECT a, count(DISTINCT a) FILTER (WHERE b > 0), count(*) FROM tiny WHERE a + b < 0 GROUP BY ROLLUP (a);
+-- does not fire: distinct_grouping_set_reuse
+SELECT a, count(DISTINCT b), count(DISTINCT a + b) FROM tiny GROUP BY ROLLUP (a);
 -- fires: cte_inlining
 WITH w AS MATERIALIZED (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w;
 -- does not fire: cte_inlining
@@ -496,6 +502,10 @@ SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping
 SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
+-- fires: single_group_batches
+SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
+-- does not fire: single_group_batches
+SELECT g, count(*) FROM long GROUP BY g;
 -- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
 -- fires: uncoded_group_keys

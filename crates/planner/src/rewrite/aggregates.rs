@@ -182,13 +182,7 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
     let Some(argument) = aggregates.iter().find_map(|(_, aggregate)| distinct_argument(aggregate)) else {
         return input.aggregate(keys, aggregates);
     };
-    let (value, mut input) = match argument.as_column() {
-        Some(column) => (column, input),
-        None => {
-            let column = columns.add("distinct", argument.ty());
-            (column, input.extend(vec![(column, argument)]))
-        }
-    };
+    let (value, mut input) = as_column(argument, input, columns);
     let (decomposable, distinct): (Aggregates, Aggregates) =
         aggregates.into_iter().partition(|(_, aggregate)| aggregate.is_decomposable());
     let Combination { mut partial, mut combining, mut repairs } = combine(&decomposable, keys.is_empty(), columns);
@@ -212,6 +206,23 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
     }
     let fine_keys = keys.iter().copied().chain([fine_key]).unique().collect();
     input.aggregate(fine_keys, partial).aggregate(keys, combining).extend(repairs)
+}
+
+/// A column that has the values of a DISTINCT argument, and the input with that column.
+fn as_column(argument: Expr, input: Logical, columns: &mut Columns) -> (Column, Logical) {
+    match argument.as_column() {
+        Some(column) => (column, input),
+        None => {
+            let column = columns.add("distinct", argument.ty());
+            (column, input.extend(vec![(column, argument)]))
+        }
+    }
+}
+
+/// The argument that all the aggregates which are not decomposable take once, if they are some and have the same.
+fn only_distinct_argument(aggregates: &[(Column, Aggregate)]) -> Option<Expr> {
+    let others = aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable());
+    others.map(|(_, aggregate)| distinct_argument(aggregate)).all_equal_value().ok()?
 }
 
 /// Each branch gives one row for each group, with NULL for the other branches' results.
@@ -257,6 +268,23 @@ fn grouping_sets(
         let combination = combine(&aggregates, true, columns);
         input = group(input, keys.iter().map(|(_, key)| *key).unique().collect(), combination.partial, columns, rules);
         (aggregates, repairs) = (combination.combining, combination.repairs);
+    } else if let Some(argument) = only_distinct_argument(&aggregates)
+        && sets.len() > 1
+        && rules.try_fire(Rule::DistinctGroupingSetReuse)
+    {
+        // The rows move once, to be grouped by the argument too. Every set then finds its distinct values where they lie.
+        let value;
+        (value, input) = as_column(argument, input, columns);
+        let (decomposable, distinct): (Aggregates, Aggregates) =
+            aggregates.into_iter().partition(|(_, aggregate)| aggregate.is_decomposable());
+        let combination = combine(&decomposable, true, columns);
+        let fine_keys = keys.iter().map(|(_, key)| *key).chain([value]).unique().collect();
+        input = group(input, fine_keys, combination.partial, columns, rules);
+        let of_value = |(result, Aggregate { function, ty, .. })| {
+            (result, Aggregate { distinct: true, ..Aggregate::new(function, vec![value.into()], ty) })
+        };
+        aggregates = distinct.into_iter().map(of_value).chain(combination.combining).collect();
+        repairs = combination.repairs;
     }
     let united = keys.iter().map(|(column, _)| *column).chain([set_number]);
     let united = united.chain(aggregates.iter().map(|(column, _)| *column)).collect_vec();

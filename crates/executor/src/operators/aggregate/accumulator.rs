@@ -11,12 +11,18 @@ use crate::rowset::key::nulls_of;
 /// Which group each row of a batch belongs to.
 #[derive(Clone, Copy)]
 pub struct GroupIds<'a> {
-    /// `None` if there is just one group.
-    pub ids: Option<&'a [u32]>,
+    pub ids: Membership<'a>,
     /// At least one.
     pub rows: usize,
     /// How many groups there are now. Each has a row in this batch or an earlier one.
     pub groups: usize,
+}
+
+#[derive(Clone, Copy)]
+pub enum Membership<'a> {
+    /// All the rows are in this group, as most batches' are if a table in the order of time is grouped by its months.
+    One(u32),
+    Each(&'a [u32]),
 }
 
 /// The states of several aggregates. Those that can be are kept together, in a record for each group.
@@ -195,18 +201,26 @@ impl<F: Fold> States<F> {
     }
 
     /// The state is a local here, so that it stays in registers and the loop can be vectorised.
-    fn add_to_only_group(&mut self, records: &mut Records, values: &F::Values, rows: impl Iterator<Item = usize>) {
+    fn add_to_one_group(
+        &mut self,
+        records: &mut Records,
+        values: &F::Values,
+        id: u32,
+        rows: impl Iterator<Item = usize>,
+    ) {
+        let id = id as usize;
         let mut states = self.storage.states(records);
-        let mut state = std::mem::replace(&mut states[0], self.fold.empty());
+        let mut state = std::mem::replace(&mut states[id], self.fold.empty());
+        self.heap_bytes -= F::heap_bytes(&state);
         let mut any = false;
         for row in rows {
             self.fold.add(&mut state, values, row);
             any = true;
         }
-        self.heap_bytes = F::heap_bytes(&state);
-        states[0] = state;
+        self.heap_bytes += F::heap_bytes(&state);
+        states[id] = state;
         if let Some(has_value) = &mut self.has_value {
-            has_value[0] |= any;
+            has_value[id] |= any;
         }
     }
 }
@@ -227,13 +241,13 @@ impl<F: Fold> Accumulator for States<F> {
         self.grow(groups);
         let values = &self.fold.values(values);
         match (ids, counted) {
-            (Some(ids), None) if self.has_value.is_none() => self.add_every_row(records, values, ids),
-            (Some(ids), None) => self.add_to_groups(records, values, ids.iter().copied().enumerate()),
-            (Some(ids), Some(counted)) => {
+            (Membership::Each(ids), None) if self.has_value.is_none() => self.add_every_row(records, values, ids),
+            (Membership::Each(ids), None) => self.add_to_groups(records, values, ids.iter().copied().enumerate()),
+            (Membership::Each(ids), Some(counted)) => {
                 self.add_to_groups(records, values, counted.set_indices().map(|row| (row, ids[row])))
             }
-            (None, None) => self.add_to_only_group(records, values, 0..rows),
-            (None, Some(counted)) => self.add_to_only_group(records, values, counted.set_indices()),
+            (Membership::One(id), None) => self.add_to_one_group(records, values, id, 0..rows),
+            (Membership::One(id), Some(counted)) => self.add_to_one_group(records, values, id, counted.set_indices()),
         }
     }
 

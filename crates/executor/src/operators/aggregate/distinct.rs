@@ -18,7 +18,7 @@ use model::batch::{concat, flat_bytes};
 use model::{Batch, Result};
 
 use super::Aggregation;
-use super::accumulator::{Accumulators, GroupIds};
+use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::key_rows::Comparable;
 use super::table::{AggregateSpec, Call, LEAST_TABLE_BYTES, Table};
 use crate::operator::Setup;
@@ -121,7 +121,7 @@ impl DistinctTable {
         if ids.is_empty() {
             return Ok(VecDeque::new());
         }
-        let group_ids = GroupIds { ids: Some(&ids), rows: ids.len(), groups: self.groups() };
+        let group_ids = GroupIds { ids: Membership::Each(&ids), rows: ids.len(), groups: self.groups() };
         let mut accumulators =
             Accumulators::new(&self.distinct_calls.iter().map(|call| call.signature).collect::<Vec<_>>())?;
         for (index, arguments) in self.arguments.iter_mut().enumerate() {

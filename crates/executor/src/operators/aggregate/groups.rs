@@ -9,7 +9,8 @@
 //! Invariant: two rows have the same words exactly when their keys are not distinct.
 
 use arrow::array::ArrayRef;
-use model::copying::look_up;
+use model::copying::{look_up, positions_of};
+use model::masks::mask_of;
 use model::{Layout, Result, Rule, Rules};
 
 use super::coder::{Coder, Codes};
@@ -102,7 +103,7 @@ pub struct Groups {
     fields: Vec<Field>,
     /// For each word, its value in each group.
     words: Vec<Vec<u64>>,
-    /// A group's number, or [`VACANT`]. Their count is a power of two.
+    /// A group's number, or [`VACANT`], which is greater than any. Their count is a power of two.
     slots: Vec<u32>,
     /// Whether a group's slot is its one word, and not a hash.
     is_direct: bool,
@@ -174,6 +175,11 @@ impl Groups {
             1 if self.is_direct => {
                 ids.extend(self.packed[0].iter().map(|&word| word as u32));
                 self.find_directly(ids);
+            }
+            1 if are_alike(&self.packed[0]) && self.rules.try_fire(Rule::SingleGroupBatches) => {
+                self.packed[0].truncate(1);
+                self.find_by_one_word(ids);
+                ids.resize(rows, ids[0]);
             }
             1 => self.find_by_one_word(ids),
             _ => self.find_by_many_words(ids),
@@ -274,14 +280,18 @@ impl Groups {
         let found = look_up(slots, ids, |group| group);
         let packed = std::mem::replace(ids, found);
         if ids.iter().fold(false, |any, &id| any | (id == VACANT)) {
-            for (id, word) in ids.iter_mut().zip(packed).filter(|(id, _)| **id == VACANT) {
-                let slot = &mut slots[word as usize];
-                if *slot == VACANT {
-                    *slot = words.len() as u32;
-                    words.push(word.into());
-                }
-                *id = *slot;
+            let misses = positions_of(&mask_of(ids, |id| id == VACANT));
+            let mut groups = words.len();
+            words.resize(groups + misses.len(), 0);
+            for row in misses {
+                let word = packed[row as usize];
+                words[groups] = word.into();
+                let id = slots[word as usize].min(groups as u32);
+                slots[word as usize] = id;
+                groups += usize::from(id as usize == groups);
+                ids[row as usize] = id;
             }
+            words.truncate(groups);
         }
     }
 
@@ -300,24 +310,24 @@ impl Groups {
             count += usize::from((id == VACANT) | (known[(id as usize).min(known.len() - 1)] != word));
         }
         misses.truncate(count);
-        let mut last_sought = (0, VACANT);
+        // Each word is written as the next group's before it is sought, so a vacant slot can be taken for that group's.
+        // Then only a collision takes a branch, and it does not matter how new keys and repeated ones are mixed.
+        let mut groups = words.len();
+        words.resize(groups + misses.len(), 0);
         for row in misses {
-            let id = &mut ids[row as usize];
             let word = packed[row as usize];
-            // Input is often clustered, so that a new group's rows come together.
-            if word != last_sought.0 || last_sought.1 == VACANT {
-                let mut slot = spread(word) & mask;
-                while slots[slot] != VACANT && words[slots[slot] as usize] != word {
-                    slot = (slot + 1) & mask;
-                }
-                if slots[slot] == VACANT {
-                    slots[slot] = words.len() as u32;
-                    words.push(word);
-                }
-                last_sought = (word, slots[slot]);
+            words[groups] = word;
+            let mut slot = spread(word) & mask;
+            let mut id = slots[slot].min(groups as u32);
+            while words[id as usize] != word {
+                slot = (slot + 1) & mask;
+                id = slots[slot].min(groups as u32);
             }
-            *id = last_sought.1;
+            slots[slot] = id;
+            groups += usize::from(id as usize == groups);
+            ids[row as usize] = id;
         }
+        words.truncate(groups);
     }
 
     fn find_by_many_words(&mut self, ids: &mut Vec<u32>) {
@@ -344,6 +354,14 @@ impl Groups {
             }
         }
     }
+}
+
+/// Whether one or more values are all the same. Three of them are enough to tell that most batches' are not.
+pub fn are_alike<T: Copy + PartialEq>(values: &[T]) -> bool {
+    let first = values[0];
+    first == values[values.len() / 2]
+        && first == values[values.len() - 1]
+        && values.iter().fold(true, |alike, &value| alike & (value == first))
 }
 
 #[inline(always)]

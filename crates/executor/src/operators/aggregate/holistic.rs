@@ -12,7 +12,7 @@ use arrow::datatypes::{Float64Type, Int64Type, IntervalMonthDayNanoType};
 use memory::{Account, Reservation};
 use model::{Batch, Interval, Layout, Result, SqlError, SqlState};
 
-use super::accumulator::{Accumulators, GroupIds};
+use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::fold::{out_of_range, strings_as};
 use super::sum::interval_out_of_range;
 use super::table::{Call, true_rows};
@@ -75,7 +75,8 @@ struct Folding {
 
 impl HolisticAggregate for Folding {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
-        let group_ids = GroupIds { ids: Some(ids), rows: ids.len(), groups: ids[ids.len() - 1] as usize + 1 };
+        let group_ids =
+            GroupIds { ids: Membership::Each(ids), rows: ids.len(), groups: ids[ids.len() - 1] as usize + 1 };
         let filter = self.call.filter.map(|filter| true_rows(block.column(filter)));
         let filter = if self.call.distinct { Some(starts_peers(block)) } else { filter.as_ref() };
         self.states.update(0, group_ids, self.call.argument.map(|argument| block.column(argument)), filter);

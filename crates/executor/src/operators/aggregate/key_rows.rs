@@ -7,6 +7,8 @@
 //! Rows are matched to groups by 32 bits of hash alone, and then checked a column at a time. The few that fail the check
 //! are looked up again one by one.
 
+use std::hint::select_unpredictable;
+
 use arrow::array::{ArrayRef, BinaryArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::dictionary::TextDictionary;
@@ -102,8 +104,9 @@ impl KeyRows {
 
     /// Gives each row the first group that has its hash, or a new one. Returns the rows that began a group, and the rest.
     fn match_hashes(&mut self, hashes: &[u32], ids: &mut Vec<u32>) -> (Vec<u32>, Vec<u32>) {
-        let mut new_rows = Vec::with_capacity(hashes.len());
-        let mut known_rows = Vec::with_capacity(hashes.len());
+        let mut new_rows = vec![0; hashes.len()];
+        let mut known_rows = vec![0; hashes.len()];
+        let mut new = 0;
         let groups = self.count();
         let slots = &mut self.slots[..];
         ids.clear();
@@ -111,15 +114,21 @@ impl KeyRows {
             if let Some(&later) = hashes.get(row as usize + LOOKAHEAD) {
                 prefetch(slots, home(later, slots.len()));
             }
-            let slot = search(slots, hash, |slot| slot.hash == hash);
-            if slots[slot].group == VACANT.group {
-                slots[slot] = Slot { hash, group: (groups + new_rows.len()) as u32 };
-                new_rows.push(row);
-            } else {
-                known_rows.push(row);
+            // The row is written to both lists, and only one of them advances, so that only a collision takes a branch.
+            let mut slot = home(hash, slots.len());
+            while select_unpredictable(slots[slot].group == VACANT.group, hash, slots[slot].hash) != hash {
+                slot = (slot + 1) & (slots.len() - 1);
             }
-            slots[slot].group
+            let next_group = (groups + new) as u32;
+            let group = slots[slot].group.min(next_group);
+            slots[slot] = Slot { hash, group };
+            new_rows[new] = row;
+            known_rows[row as usize - new] = row;
+            new += usize::from(group == next_group);
+            group
         }));
+        new_rows.truncate(new);
+        known_rows.truncate(hashes.len() - new);
         (new_rows, known_rows)
     }
 

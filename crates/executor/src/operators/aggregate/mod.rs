@@ -35,7 +35,7 @@ use expr::{Aggregate, Column, Expr};
 use model::{Batch, Result, Rule, SqlError};
 use plan::physical::{Node, Operator};
 
-pub(crate) use self::accumulator::{Accumulators, GroupIds, counted_rows};
+pub(crate) use self::accumulator::{Accumulators, GroupIds, Membership, counted_rows};
 use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;

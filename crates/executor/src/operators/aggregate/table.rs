@@ -12,10 +12,10 @@ use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Layout, Result, Rule, Rules};
 
-use super::accumulator::{Accumulators, GroupIds};
+use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::coder::is_reversible;
 use super::fold::Signature;
-use super::groups::Groups;
+use super::groups::{Groups, are_alike};
 use super::key_rows::KeyRows;
 use crate::operator::Setup;
 use crate::rowset::{block, may_hold};
@@ -150,7 +150,12 @@ impl Table {
             None => self.groups.assign(keys, &mut self.ids)?,
         }
         let groups = self.groups();
-        let group_ids = GroupIds { ids: (groups > 1).then_some(&self.ids), rows: batch.rows(), groups };
+        let ids = match groups {
+            1 => Membership::One(0),
+            _ if are_alike(&self.ids) && self.rules.try_fire(Rule::SingleGroupBatches) => Membership::One(self.ids[0]),
+            _ => Membership::Each(&self.ids),
+        };
+        let group_ids = GroupIds { ids, rows: batch.rows(), groups };
         for (index, call) in self.calls.iter().enumerate() {
             let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
             let values = call.argument.map(|argument| batch.column(argument));

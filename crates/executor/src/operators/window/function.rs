@@ -15,7 +15,7 @@ use plan::{WindowCall, WindowFunction};
 use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
 use super::slider::{FrameAggregate, Inputs};
 use crate::operators::aggregate::fold::Signature;
-use crate::operators::aggregate::{Accumulators, Concatenation, GroupIds, guarded};
+use crate::operators::aggregate::{Accumulators, Concatenation, GroupIds, Membership, guarded};
 use crate::rowset::key::{Order, as_bytes};
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{Cursor, NOWHERE, Tape};
@@ -190,7 +190,7 @@ impl Call {
         }
         let mut combined = Accumulators::new(&[signature.combining()])?;
         for (totals, _) in taken {
-            combined.update(0, GroupIds { ids: None, rows: totals.len(), groups: 1 }, Some(totals), None);
+            combined.update(0, GroupIds { ids: Membership::One(0), rows: totals.len(), groups: 1 }, Some(totals), None);
         }
         Ok(combined.finish(1)?.pop())
     }
@@ -269,7 +269,7 @@ fn add_total(signature: Signature, results: &ArrayRef, total: &ArrayRef) -> Resu
     let ids: Vec<u32> = (0..rows as u32).collect();
     let mut combined = Accumulators::new(&[signature.combining()])?;
     for values in [&model::copying::take(total, &UInt32Array::from_value(0, rows))?, results] {
-        combined.update(0, GroupIds { ids: Some(&ids), rows, groups: rows }, Some(values), None);
+        combined.update(0, GroupIds { ids: Membership::Each(&ids), rows, groups: rows }, Some(values), None);
     }
     Ok(combined.finish(rows)?.remove(0))
 }
