@@ -75,8 +75,27 @@ fn an_argument_that_can_fail_waits_for_the_join() {
 }
 
 #[test]
-fn a_distinct_count_is_a_grouping_that_all_segments_share() {
+fn a_distinct_count_of_a_dense_integer_moves_the_words_of_a_bitmap() {
     let sql = "SELECT count(DISTINCT consignee_id), count(*) FROM shipment";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Project
+      ->  Aggregate
+            ->  Gather Motion 8:1  (stage 1 on all segments)
+                  ->  Partial Aggregate
+                        ->  Aggregate
+                              Group Key: word
+                              ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                                    Hash Key: word
+                                    ->  Partial Aggregate
+                                          Group Key: word
+                                          ->  Project
+                                                ->  Scan on shipment
+    ");
+}
+
+#[test]
+fn a_distinct_sum_is_a_grouping_that_all_segments_share() {
+    let sql = "SELECT sum(DISTINCT consignee_id), count(*) FROM shipment";
     insta::assert_snapshot!(freight().explain(sql), @"
     Project
       ->  Aggregate
