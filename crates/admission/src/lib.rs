@@ -38,6 +38,8 @@ const CLASS_RATIO: u128 = 4;
 const PLACES: usize = 8;
 /// While fewer of its own class than this are running, a long query may start however many others are.
 const PLACES_OF_A_CLASS: usize = 2;
+/// So may one that keeps the work of its class within this many times the least that a query of that class has.
+const CLASS_WORK: usize = 4;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
@@ -89,6 +91,10 @@ struct Queue<T> {
 
 fn class(work: Duration) -> u32 {
     (work.as_nanos() / SHORT_WORK.as_nanos()).max(1).ilog(CLASS_RATIO)
+}
+
+fn least_work(class: u32) -> Duration {
+    SHORT_WORK.saturating_mul((CLASS_RATIO as u32).saturating_pow(class))
 }
 
 impl<T> Queue<T> {
@@ -171,7 +177,10 @@ impl<T> Queue<T> {
             Lane::Long => {
                 let others = || self.running_in(Lane::Long).filter(|running| !running.demand.is_probe);
                 let peers = others().filter(|running| class(running.work(now)) == class(demand.work));
-                let has_place = others().count() < PLACES || peers.count() < PLACES_OF_A_CLASS;
+                let least = least_work(class(demand.work));
+                let works: Vec<_> = peers.map(|running| running.work(now).max(least)).collect();
+                let total = works.iter().sum::<Duration>() + demand.work.max(least);
+                let has_place = others().count() < PLACES || works.len() < PLACES_OF_A_CLASS || total <= least * CLASS_WORK as u32;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || has_place)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()

@@ -292,9 +292,9 @@ SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter
 SELECT count(*) FROM fact WHERE k <> (SELECT max(b) FROM tiny);
 -- fires: cheap_side_build
-SELECT name, n FROM dim JOIN (SELECT count(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
+SELECT name, n FROM dim JOIN (SELECT sum(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
 -- does not fire: cheap_side_build
-SELECT name, n FROM dim RIGHT JOIN (SELECT count(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
+SELECT name, n FROM dim RIGHT JOIN (SELECT sum(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
 -- fires: cte_sinking
 WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT v, b, k FROM (TABLE c UNION ALL TABLE c) twice JOIN tiny ON k = a;
 -- does not fire: cte_sinking
@@ -491,7 +491,7 @@ SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- fires: narrow_motion_buffers
-SELECT count(DISTINCT k) FROM fact;
+SELECT sum(DISTINCT k) FROM fact;
 -- does not fire: narrow_motion_buffers
 SELECT count(*) FROM fact;
 -- fires: deferred_motion_wakeups

@@ -25,7 +25,9 @@ impl InterestingKeys {
 
     /// Notes that the groupings by more than these keys, which are about to be planned, will be grouped by them.
     pub fn add(&mut self, keys: &[Column]) {
-        self.0.push(keys.to_vec());
+        if !keys.is_empty() {
+            self.0.push(keys.to_vec());
+        }
     }
 
     /// The interesting sets that consist of some of these keys.
