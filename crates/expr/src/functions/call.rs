@@ -9,7 +9,7 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, Type};
 use parking_lot::Mutex;
 
-use super::Overload;
+use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
@@ -46,6 +46,7 @@ pub enum Compiled<'a, T> {
 impl<T> Deref for Compiled<'_, T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
         match self {
             Compiled::Shared(compiled) => compiled,
@@ -97,8 +98,12 @@ impl Call {
         for row in 0..rows {
             if checks_nulls && views.iter().any(|view| view.is_null(row)) {
                 results.push_null()?;
-            } else {
-                results.push(&(overload.definition)(Row { call: self, args: &views, row })?)?;
+                continue;
+            }
+            let row = Row { call: self, args: &views, row };
+            match overload.definition {
+                Definition::Returns(compute) => results.push(&compute(row)?)?,
+                Definition::Writes(write) => results.write(|out| write(row, out))?,
             }
         }
         Ok(Datum::new(results.finish(), scalar))
@@ -179,22 +184,31 @@ impl<'a> Row<'a> {
         &self.call.clock.zone
     }
 
+    #[inline]
+    pub fn is_null(self, position: usize) -> bool {
+        self.args[position].is_null(self.row)
+    }
+
     pub fn cell(self, position: usize) -> Cell<'a> {
         self.args[position].cell(self.row)
     }
 
+    #[inline]
     pub fn int(self, position: usize) -> i64 {
         self.args[position].int(self.row)
     }
 
+    #[inline]
     pub fn int_or(self, position: usize, default: i64) -> i64 {
         self.args.get(position).map_or(default, |arg| arg.int(self.row))
     }
 
+    #[inline]
     pub fn float(self, position: usize) -> f64 {
         self.args[position].float(self.row)
     }
 
+    #[inline]
     pub fn numeric(self, position: usize) -> Numeric {
         self.args[position].numeric(self.row)
     }
@@ -203,14 +217,17 @@ impl<'a> Row<'a> {
         self.args[position].interval(self.row)
     }
 
+    #[inline]
     pub fn text(self, position: usize) -> &'a str {
         self.args[position].text(self.row)
     }
 
+    #[inline]
     pub fn text_or(self, position: usize, default: &'a str) -> &'a str {
         self.args.get(position).map_or(default, |arg| arg.text(self.row))
     }
 
+    #[inline]
     pub fn bytes(self, position: usize) -> &'a [u8] {
         self.args[position].bytes(self.row)
     }
