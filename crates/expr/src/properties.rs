@@ -44,6 +44,11 @@ impl Expr {
         resolved(name, args)?.meaning
     }
 
+    /// Whether it is a call that runs a regular expression over its first argument.
+    pub fn uses_regex(&self) -> bool {
+        matches!(self, Expr::Call { name, args, .. } if resolved(name, args).is_some_and(|it| it.uses_regex()))
+    }
+
     /// Whether it is a call that was written as an operator, such as `a % b`, rather than by name.
     pub fn is_operator(&self) -> bool {
         matches!(self, Expr::Call { name, .. } if !name.starts_with(char::is_alphabetic))

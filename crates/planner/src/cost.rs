@@ -4,7 +4,7 @@
 //! divided by the number of segments, while work that is gathered or repeated on every segment is not.
 
 use expr::{ColumnId, Expr};
-use model::Layout;
+use model::{Layout, Type};
 
 /// The rows that one site handles.
 #[derive(Clone, Copy, Debug)]
@@ -107,14 +107,22 @@ pub fn expression(expr: &Expr) -> f64 {
 pub fn long_texts(expr: &Expr, width: &impl Fn(ColumnId) -> f64) -> f64 {
     const SHORT_BYTES: f64 = 32.0;
     const PER_BYTE: f64 = 1.5;
-    let mut bytes = 0.0;
+    /// An automaton takes a step for each byte, however short the text. Finding what it matched takes further passes.
+    const REGEX_TEST_PER_BYTE: f64 = 2.0;
+    const REGEX_PER_BYTE: f64 = 6.0;
+    let mut cost = 0.0;
     expr.visit(&mut |part| {
-        if let Expr::Call { args, .. } = part {
+        if let Expr::Call { args, ty, .. } = part {
             let texts = args.iter().filter(|argument| argument.ty().layout() == Layout::Text).flat_map(Expr::columns);
-            bytes += texts.map(|id| (width(id) - SHORT_BYTES).max(0.0)).sum::<f64>();
+            let of_text = |bytes: f64| match (part.uses_regex(), ty) {
+                (true, Type::Bool) => REGEX_TEST_PER_BYTE * bytes,
+                (true, _) => REGEX_PER_BYTE * bytes,
+                (false, _) => PER_BYTE * (bytes - SHORT_BYTES).max(0.0),
+            };
+            cost += texts.map(width).map(of_text).sum::<f64>();
         }
     });
-    PER_BYTE * bytes
+    cost
 }
 
 /// So many simple steps for each row.

@@ -245,6 +245,10 @@ impl Overload {
         self.kernel.is_none() || matches!(self.meaning, Some(Meaning::PeriodStart | Meaning::CalendarField))
     }
 
+    pub fn uses_regex(&self) -> bool {
+        regex::FUNCTIONS.iter().any(|other| (other.names, other.parameters) == (self.names, self.parameters))
+    }
+
     pub fn takes(&self, count: usize) -> bool {
         count + self.optional >= self.parameters.len() && (self.is_variadic || count <= self.parameters.len())
     }
