@@ -62,6 +62,19 @@ fn guess(filters: &[Expr], profile: &Profile) -> Option<Guess> {
     Some(if tested.iter().any(is_clustered) { Guess::Clustered } else { Guess::Scattered })
 }
 
+/// A look-up by Bloom filters costs about as much as reading this share of the table.
+const LOOK_UP_SHARE: f64 = 0.1;
+
+/// Whether a filter asks for one value of a column that is likely to have Bloom filters: a key that is in no order.
+fn looks_up_a_key(filters: &[Expr], profile: &Profile) -> bool {
+    const LEAST_VALUES: f64 = 1e6;
+    let is_key = |subject: &Expr| {
+        let column = widened_column(subject).and_then(|column| profile.columns.get(&column.id));
+        column.is_some_and(|column| column.distinct >= LEAST_VALUES && column.clustering < CLUSTERED)
+    };
+    filters.iter().filter_map(as_bound).any(|(subject, op, _)| op == CompareOp::Eq && is_key(subject))
+}
+
 impl Planner<'_> {
     pub(super) fn scan(&mut self, scan: Scan, predicate: Expr) -> Result<Choices> {
         let mut profile = self.stored_profile(&scan);
@@ -81,6 +94,9 @@ impl Planner<'_> {
         let guess = guess(&filters, &profile);
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
         let mut read = Volume { rows: profile.rows * stored_share, width: profile.width() };
+        if self.rules().is_enabled(Rule::BloomFilterPruning) && looks_up_a_key(&filters, &profile) {
+            read.rows *= LOOK_UP_SHARE;
+        }
         let mut text_cost = 0.0;
         for filter in &filters {
             text_cost += profile.rows * stored_share * self.long_text_cost(filter);

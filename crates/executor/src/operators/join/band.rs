@@ -17,6 +17,9 @@ use model::{Batch, Result};
 use super::keys::{is_integer, widened};
 use crate::rowset::{CACHED_ROWS, prefetch};
 
+/// A group of up to this many members is not searched: all are tested.
+const FEW: usize = 8;
+
 /// The two sides of a comparison, each over its own side's payload.
 struct Limit {
     probe: Evaluator,
@@ -79,7 +82,10 @@ impl Band {
         let reaches = values(self.floor.as_ref().map(|limit| &limit.probe), payload, i64::MAX, i64::MIN)?;
         let passes = values(self.ceiling.as_ref().map(|limit| &limit.probe), payload, i64::MIN, i64::MAX)?;
         for spans in spans.chunks_mut(CACHED_ROWS) {
-            spans.iter().for_each(|(_, span)| prefetch(bounds, span.start));
+            for (_, span) in &*spans {
+                // So many bounds lie in up to three cache lines.
+                [0, FEW / 2, FEW - 1].into_iter().for_each(|entry| prefetch(bounds, span.start + entry));
+            }
             for (row, span) in spans {
                 let onward = &bounds[span.start..];
                 let passed = passes[*row as usize];
@@ -97,7 +103,6 @@ impl Band {
 /// branch, and so beats searching them.
 #[inline(always)]
 fn count_leading<T>(entries: &[T], count: usize, is_before: impl Fn(&T) -> bool) -> usize {
-    const FEW: usize = 8;
     match entries.first_chunk::<FEW>() {
         Some(few) if count <= FEW => {
             let tests = few.iter().rev().fold(0u32, |tests, entry| tests << 1 | u32::from(is_before(entry)));
