@@ -37,9 +37,9 @@ const CLASS_RATIO: u128 = 4;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 8;
 /// While fewer of its own class than this are running, a long query may start however many others are.
-const PLACES_OF_A_CLASS: usize = 2;
-/// So may one that keeps the work of its class within this many times the least that a query of that class has.
-const CLASS_WORK: usize = 4;
+const PLACES_OF_A_CLASS: usize = 1;
+/// A long query's wait is in proportion to its work up to this much. Larger ones start in order of arrival.
+const FULL_WAIT_WORK: Duration = Duration::from_millis(200);
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
@@ -93,10 +93,6 @@ fn class(work: Duration) -> u32 {
     (work.as_nanos() / SHORT_WORK.as_nanos()).max(1).ilog(CLASS_RATIO)
 }
 
-fn least_work(class: u32) -> Duration {
-    SHORT_WORK.saturating_mul((CLASS_RATIO as u32).saturating_pow(class))
-}
-
 impl<T> Queue<T> {
     fn new(pool: usize) -> Self {
         Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0, load_room: 0 }
@@ -142,8 +138,22 @@ impl<T> Queue<T> {
             .iter()
             .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, now));
         let first = due.next()?;
-        let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
-        Some(*near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first).0)
+        let (&oldest, (oldest_demand, _)) = first;
+        let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));
+        let mut near = due.clone().take_while(|(place, _)| place - oldest <= MOST_PASSED);
+        if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
+            return Some(place);
+        }
+        let fits = |demand: &Demand| self.has_memory(lane, demand.memory.minimum);
+        if lane != Lane::Long || !fits(oldest_demand) {
+            return Some(oldest);
+        }
+        // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
+        let urgency = |&(place, demand): &(u64, &Demand)| {
+            let work = demand.work.clamp(SHORT_WORK, FULL_WAIT_WORK.max(SHORT_WORK));
+            (self.arrivals - place) as f64 / work.as_secs_f64()
+        };
+        due.filter(|(_, demand)| fits(demand)).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
     }
 
     /// Moves the short queries that have overstayed to the long lane, which frees their memory for other short ones.
@@ -177,10 +187,7 @@ impl<T> Queue<T> {
             Lane::Long => {
                 let others = || self.running_in(Lane::Long).filter(|running| !running.demand.is_probe);
                 let peers = others().filter(|running| class(running.work(now)) == class(demand.work));
-                let least = least_work(class(demand.work));
-                let works: Vec<_> = peers.map(|running| running.work(now).max(least)).collect();
-                let total = works.iter().sum::<Duration>() + demand.work.max(least);
-                let has_place = others().count() < PLACES || works.len() < PLACES_OF_A_CLASS || total <= least * CLASS_WORK as u32;
+                let has_place = others().count() < PLACES || peers.count() < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || has_place)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
