@@ -12,9 +12,10 @@
 //! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
 //!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
 //!   the last one's size is kept free.
-//! - **Long** queries take a few *places* in order of arrival: enough to keep the processors busy, and few enough to
-//!   spill little. They are also sorted into classes by their estimated work, each class four times the last, and every
-//!   class is sure of some places. So a query never waits for much larger ones to end.
+//! - **Long** queries share a few *places*: enough to keep the processors busy, and few enough to spill little. They take
+//!   them in order of arrival, except that the cheapest wait less, in proportion to their estimated work. They are also
+//!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
+//!   never waits for much larger ones to end.
 //!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
 //! wait with it.
@@ -31,8 +32,9 @@ use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// A query is short if it costs each segment less than this, and wants little memory.
-const SHORT_WORK: Duration = Duration::from_millis(25);
+/// A query is short if it costs each segment less than this, and wants little memory. For so long, the
+/// segments' schedulers put a query before heavy ones.
+const SHORT_WORK: Duration = Duration::from_millis(50);
 const CLASS_RATIO: u128 = 4;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 8;
@@ -322,9 +324,11 @@ mod tests {
     #[test]
     fn a_medium_query_does_not_pass_one_that_waits_for_memory() {
         let large = demand(50, 1000);
-        let mut queue =
-            queue_of(&[(large, "first"), (large, "second"), (demand(1, 50), "medium"), (demand(1, 1), "short")]);
-        assert_eq!(started(&mut queue, Instant::now()), ["short", "first"]);
+        let mut queue = queue_of(&[(large, "first"), (large, "second")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["first"]);
+        queue.join(demand(1, 50), "medium");
+        queue.join(demand(1, 1), "short");
+        assert_eq!(started(&mut queue, Instant::now()), ["short"]);
         queue.leave(1);
         assert_eq!(started(&mut queue, Instant::now()), ["second", "medium"]);
     }
@@ -366,13 +370,23 @@ mod tests {
     }
 
     #[test]
-    fn a_place_goes_to_the_query_that_has_waited_longest_once_each_class_has_its_own() {
-        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); PLACES + 1]);
-        (0..=PLACES_OF_A_CLASS).for_each(|_| _ = queue.join(demand(1, 50), "medium"));
+    fn a_cheap_query_passes_a_heavy_one_but_only_for_a_while() {
+        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); PLACES - PLACES_OF_A_CLASS]);
+        (0..PLACES_OF_A_CLASS).for_each(|_| _ = queue.join(demand(1, 50), "cheap"));
         let now = Instant::now();
-        assert_eq!(started(&mut queue, now).len(), PLACES + PLACES_OF_A_CLASS);
-        (1..=PLACES_OF_A_CLASS + 1).for_each(|place| queue.leave(place as u64));
-        assert_eq!(started(&mut queue, now), ["heavy"]);
+        assert_eq!(started(&mut queue, now).len(), PLACES);
+        queue.join(demand(1, 60_000), "waiting");
+        let mut order = Vec::new();
+        let mut last = 1;
+        for _ in 0..10 {
+            let place = queue.join(demand(1, 50), "cheap");
+            // Others come and go meanwhile.
+            queue.arrivals += 1;
+            queue.leave(std::mem::replace(&mut last, place));
+            order.extend(started(&mut queue, now));
+        }
+        assert_eq!(order[0], "cheap");
+        assert!(order.contains(&"waiting"), "{order:?}");
     }
 
     #[test]
