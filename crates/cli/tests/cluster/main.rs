@@ -11,11 +11,13 @@ mod loading;
 mod logins;
 mod many_segments;
 mod members;
+mod mirror_reads;
 mod operating;
 mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod resumption;
 mod upgrade;
 mod workload;
 

@@ -48,8 +48,18 @@ async fn so_it_does_with_every_statement_probed_for_empty_inputs() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_read_sent_to_the_mirrors() {
+    run_scripts(3, 1, "-c ledgerline.force_mirrors=on").await;
+}
+
+#[tokio::test]
 async fn so_it_does_with_every_query_planned_again_from_its_true_sizes() {
     run_scripts(3, 1, "-c ledgerline.force_replanning=on -c ledgerline.force_motions=on").await;
+}
+
+#[tokio::test]
+async fn so_it_does_with_every_result_interrupted_and_resumed() {
+    run_scripts(3, 1, "-c ledgerline.force_resumption=on").await;
 }
 
 #[tokio::test]
