@@ -33,12 +33,11 @@ use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// A query is short if it costs each segment less than this, and wants little memory. For so long, the
-/// segments' schedulers put a query before heavy ones.
-const SHORT_WORK: Duration = Duration::from_millis(50);
+/// A query is short if it costs each segment less than this, and wants little memory.
+const SHORT_WORK: Duration = Duration::from_millis(25);
 const CLASS_RATIO: u128 = 4;
 /// While fewer long queries than this are running, any may start.
-const PLACES: usize = 8;
+const PLACES: usize = 6;
 /// While fewer of its own class than this are running, a long query may start however many others are.
 const PLACES_OF_A_CLASS: usize = 1;
 /// A long query's wait is in proportion to its work up to this much. Larger ones start in order of arrival.
