@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use columnar::{FileSummary, SettledDeletes};
+use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
 use roaring::RoaringBitmap;
@@ -13,8 +14,9 @@ use roaring::RoaringBitmap;
 use crate::conflicts::Move;
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
+use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
-use crate::write_set::TableWrites;
+use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, WriteSet};
 
 model::formats! {
@@ -22,7 +24,10 @@ model::formats! {
         0 => left_behind: Option<Arc<RoaringBitmap>>,
         1 => start: u64,
         2 => outputs: Arc<[(FileId, u32)]>,
+        #[since(V2)] 3 => permutation: Option<Permutation>,
     }
+
+    custom Permutation {}
 
     struct Identity { 0 => cluster: ClusterId, 1 => segment: SegmentId }
 
@@ -48,6 +53,7 @@ model::formats! {
         3 => moved: Option<Box<Move>>,
         4 => settled: Option<Box<Settled>>,
         5 => deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+        #[since(V2)] 6 => successor: Option<Box<Successor>>,
     }
 
     struct Settled { 0 => through: CommitNumber, 1 => rows: Arc<SettledDeletes> }
@@ -66,18 +72,37 @@ model::formats! {
         2 => checksum: u32,
         3 => summary: Arc<FileSummary>,
         4 => inline: Option<Bytes>,
+        #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
     }
+
+    struct Successor { 0 => file: FileId, 1 => changed: Arc<RoaringBitmap> }
 
     struct TableWrites {
         0 => added: Vec<Arc<FileRecord>>,
         1 => deleted: BTreeMap<FileId, RoaringBitmap>,
         2 => replaced: BTreeMap<FileId, Move>,
         3 => read_at: Option<CommitNumber>,
+        #[since(V2)] 4 => patched: BTreeMap<FileId, Successor>,
     }
 
     struct WriteSet {
         0 => txn: TxnId,
         1 => statements: RoaringBitmap,
         2 => tables: BTreeMap<StorageId, TableWrites>,
+    }
+}
+
+/// Only the fact that there was one is stored and sent.
+impl Format for Permutation {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        true.encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        bool::decode(decoder, budget).map(|_| Permutation::default())
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        Permutation::default()
     }
 }

@@ -18,6 +18,7 @@ mod random_faults;
 mod releases;
 mod restart;
 mod resumption;
+mod rewrites;
 mod upgrade;
 mod workload;
 

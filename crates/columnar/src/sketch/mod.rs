@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Batch, ColumnNumber, Result, Value};
+use model::{Batch, ColumnNumber, Result, SqlError, Value};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
@@ -19,7 +19,7 @@ pub(crate) use distinct::scramble;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;
-use crate::footer::Footer;
+use crate::footer::PartialFooter;
 use crate::scan::BlockReader;
 use crate::zone::{order_key, value_of_key};
 
@@ -81,19 +81,29 @@ impl Sketch {
         Ok(sketch)
     }
 
-    fn of_file(file: &VisibleFile) -> Result<Sketch> {
-        let footer = Footer::load(file)?;
-        if let Some(extent) = footer.sketch {
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        model::codec::to_bytes(self).map_err(|error| SqlError::internal(error.to_string()))
+    }
+
+    /// `newer` is of the same rows.
+    pub(crate) fn replace_columns(&mut self, newer: Sketch) {
+        self.rows = newer.rows;
+        self.columns.extend(newer.columns);
+    }
+
+    pub(crate) fn of_file(file: &VisibleFile) -> Result<Sketch> {
+        if let Some(extent) = PartialFooter::load(file, &[])?.sketch {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| error.into_sql_error("invalid statistics in a table's file"));
         }
         let mut reader = BlockReader::default();
         let stored = file.summary.columns()?;
+        let footer = PartialFooter::load(file, &(0..stored.len()).map(Some).collect::<Vec<_>>())?;
         let column = |column| reader.read_alone(file, &footer, column, 0)?.decode(None);
         let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
         let mut builder = SketchBuilder::new(&stored);
-        (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array)));
+        (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array), None));
         builder.sample(&block);
         Ok(builder.sketch())
     }

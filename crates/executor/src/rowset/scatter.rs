@@ -99,6 +99,10 @@ impl Scatter {
         })
     }
 
+    pub fn rows(&self) -> usize {
+        self.batches.iter().map(|sorted| sorted.batch.rows()).sum()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
