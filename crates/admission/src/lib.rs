@@ -146,16 +146,19 @@ impl<T> Queue<T> {
         if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
             return Some(place);
         }
-        let fits = |demand: &Demand| self.has_memory(lane, demand.memory.minimum);
-        if lane != Lane::Long || !fits(oldest_demand) {
+        if lane != Lane::Long {
             return Some(oldest);
         }
         // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
         let urgency = |&(place, demand): &(u64, &Demand)| {
-            let work = demand.work.clamp(SHORT_WORK, FULL_WAIT_WORK.max(SHORT_WORK));
+            let work = demand.work.clamp(SHORT_WORK, FULL_WAIT_WORK);
             (self.arrivals - place) as f64 / work.as_secs_f64()
         };
-        due.filter(|(_, demand)| fits(demand)).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
+        // Only a query that leaves memory for the oldest may pass it.
+        let may_start = |&(place, demand): &(u64, &Demand)| {
+            place == oldest || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum)
+        };
+        due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
     }
 
     /// Moves the short queries that have overstayed to the long lane, which frees their memory for other short ones.
@@ -330,7 +333,7 @@ mod tests {
         queue.join(demand(1, 1), "short");
         assert_eq!(started(&mut queue, Instant::now()), ["short"]);
         queue.leave(1);
-        assert_eq!(started(&mut queue, Instant::now()), ["second", "medium"]);
+        assert_eq!(started(&mut queue, Instant::now()), ["medium", "second"], "both start at once");
     }
 
     #[test]
