@@ -71,6 +71,46 @@ motions and larger tables raise the minimums. Letting loads pass would still lea
 wasted where nobody loads. So loads go first, and long queries leave free what the last load needed, up to a quarter of their pool.
 The writer's p95 fell to 10 to 19 s on the same overloaded machines. A load of files had counted as a long query, and queued for 64 s of its 106; it is now a load too.
 
+## Third design: shared places, and shorter waits for cheaper queries
+
+On `wide`, short queries waited 4.1 s at the 95th percentile, against DuckDB's 0.9 s. One of them costs just over the short lane's limit. It shared
+a class with regular expressions that were costed at a twentieth of their time, and order within a class was arrival. We also hoped that running
+fewer heavy queries, with more memory each, would save much spilling. Four of each class could be sixteen at once.
+
+Now six long queries run at once, and each class is sure of one place beyond those. A place goes to the query whose wait, counted in arrivals,
+is greatest for its work. Work above 200 ms a segment counts as 200 ms, so heavy queries keep their order and none starves. A query passes the oldest
+only if it leaves memory for it. A short query that runs for 0.4 s moves to the long lane, which frees the short lane's memory. Regular expressions
+and look-ups by Bloom filters are now costed.
+
+Figures are from 32 quiet cores, with 40 clients and the writer. Each is **one run** of 11 to 16 s, without checking answers. Repeats differ by up to 6%
+in throughput, and by a factor of two in the short p95. All columns are of one build, so the old policy has the new costs too.
+
+| Thousands of queries an hour; short p95; p99 | Four of each class | Six places | Six places, and 4 threads for 8 |
+| --- | --- | --- | --- |
+| `scattered` | 198; 0.06; 5.4 | 197; 0.10; 4.0 | 208; 0.10; 4.1 |
+| again | 198; 0.12; 5.4 | 194; 0.07; 4.2 | 201; 0.10; 4.3 |
+| `kestrel` | 286; 0.05; 3.5 | 285; 0.07; 2.8 | 309; 0.04; 3.1 |
+| again | 302; 0.06; 3.3 | 291; 0.05; 2.8 | 308; 0.04; 3.2 |
+| `wide` | 207; 1.29; 4.8 | 206; 0.81; 5.4 | 210; 0.78; 5.5 |
+| `reconciliation` | 77; 0.27; 6.9 | 81; 0.21; 7.6 | not run |
+
+**The hope was wrong: admission buys no throughput.** With 4, 8 and 14 places, `scattered` took 56, 59 and 63 processor seconds a deck, and kept 28, 30
+and 31 cores busy. What fewer queries save, idle cores lose. So we did not build lending by the work that memory saves, nor admission by stage.
+The policy moves the tails: the p99 falls by a fifth on `scattered`, and **rises by a tenth on `wide` and `reconciliation`**.
+
+Segments now get just their share of the cores as threads. That gained 2 to 8% in all five pairs, though not in one earlier pair on `reconciliation`. The reason
+for twice as many was the largest shipper's window, which is now [cut into ranges](range-partitioning.md). The price, not measured, is that a lone query
+that is stuck on one segment has half the threads, and that fewer threads can wait for a cold disk. `threads_per_segment` overrides the default.
+
+Options that lost:
+
+- **Places of a class weighted by work** (`ff4642c0`), so that cheap queries fit beside dearer ones. On 8 cores `wide`'s short p95 went from 4.9 s to 6.2 s, because a
+  freed place still went to the oldest.
+- **A short lane up to 50 ms** (`69878c83`). `wide`'s short p95 was 0.21 s, but `kestrel`'s went from 0.05 s to 0.07 s and `scattered`'s from 0.06 s to 0.11 s.
+  That is within the noise, but both moved the wrong way.
+- Letting a query borrow eight times the free memory, for three, made no difference (185 thousand an hour against 184). Nor did switching off replanning,
+  capped broadcasts and late fetching (183), so watching for them costs `scattered` nothing that one run can show.
+
 ## Tried, and within the noise
 
 Motion buffers of 512 KiB (148,900) and 2 MiB (163,000) in place of 1 MiB; at most four, or at least two, workers for a
