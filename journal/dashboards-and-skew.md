@@ -20,14 +20,14 @@ against DuckDB. The VMs' speed drifted by 15% and more, so **compare the ratios 
 | `reach_rollup`: a distinct count under ROLLUP | 1,309 | 1.33 | 621 | 0.74 |
 | `cohorts`: a million groups | 1,021 | 1.61 | 971 | 1.45 |
 | `top_products` | 73 | 1.31 | 63 | 1.55 |
-| **A deck of `dashboards`** | 26,000 | 0.75 | 18,600 | 0.58 |
+| **A deck of `dashboards`** | 26,000 | 0.75 | 18,600 | 0.57 |
 | `median_latency`: one huge group and many small | 3,957 | 5.58 | 798 | 1.17 |
 | `nulls_first`: a top-N that ties on NULL | 177 | 1.31 | 110 | 0.85 |
 | `clicks_by_plan`: an outer join, grouped by text with NULLs | 1,112 | 0.82 | 762 | 0.64 |
 | `distinct_paths` | 3,769 | 1.89 | 3,123 | 1.72 |
 | `visitors_by_page` | 1,516 | 1.10 | 1,605 | 1.24 |
 | `busiest_visits` | 3,641 | 0.79 | 3,688 | 0.85 |
-| **A deck of `skewed`** | 85,800 | 0.86 | 67,000 | 0.69 |
+| **A deck of `skewed`** | 85,800 | 0.86 | 67,000 | 0.70 |
 
 Neither workload has been run with 40 clients.
 
