@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionReceiver};
 use memory::packing::NarrowBatch;
@@ -15,11 +14,8 @@ use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
-use crate::stream::{self, Rows};
+use crate::stream::{self, Messages, Rows};
 use crate::worker::site::SiteContext;
-
-/// Rows in the form in which they travel.
-pub type Messages = BoxStream<'static, Result<NarrowBatch>>;
 
 /// The rows that the motion `node` brings to this site, which is one of `receivers`.
 pub fn receive(
@@ -29,13 +25,31 @@ pub fn receive(
     receivers: Gang,
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let senders = local.grid.peers(motion.senders, receivers, local.here).hears_from;
-    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    let (leg, senders) = last_leg(local, motion, receivers);
     let workers = listen(local, node, motion, leg, &senders, workers)?;
     if is_merged(motion) {
         return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
     }
     Ok(workers)
+}
+
+/// The same for a partitioned motion, whose messages are given out as they came.
+pub fn receive_messages(
+    local: &SiteContext,
+    node: &Node,
+    motion: &Motion,
+    receivers: Gang,
+    workers: usize,
+) -> Vec<Messages> {
+    let (leg, senders) = last_leg(local, motion, receivers);
+    let receiver = Arc::new(open(local, node, motion, leg, &senders));
+    (0..workers).map(|_| messages_of(receiver.clone())).collect()
+}
+
+/// The leg by which a motion's rows reach this site, and its senders.
+fn last_leg(local: &SiteContext, motion: &Motion, receivers: Gang) -> (Leg, Vec<Site>) {
+    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    (leg, local.grid.peers(motion.senders, receivers, local.here).hears_from)
 }
 
 /// The rows of one leg, with all the columns that they were sent with.

@@ -1,28 +1,30 @@
 //! Picks the next stop for each row of a redistribution.
 //!
 //! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
+//! In a partitioned motion, a row's target on the last leg is one of [`PARTITIONS`] at its stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
-use expr::{ColumnId, Context, Evaluator};
+use expr::{ColumnId, Context};
 use memory::packing::NarrowBatch;
-use model::distribution::{hash_rows, segments_of};
-use model::{Batch, Result, SqlError, Type};
+use model::distribution::segments_of;
+use model::{Batch, Result, SqlError};
 use plan::Grid;
 use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
-use crate::rowset::oversize::{self, BatchSizeCheck};
+use crate::rowset::oversize;
+use crate::rowset::placement::{PARTITIONS, Placement, partition_of};
 use crate::worker::meter::Meter;
 
 pub enum Router {
     /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
     Direct { destination: Destination, sent: Vec<usize> },
     /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
-    /// as an extra column, so that the relay need not hash the keys again.
+    /// as an extra column, with its partition if there are any, so that the relay need not hash the keys again.
     ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
 }
 
@@ -30,6 +32,7 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
+    is_partitioned: bool,
     /// For a capped broadcast: how many more rows may go to all segments.
     rows_to_broadcast: Option<AtomicU64>,
     meter: Arc<Meter>,
@@ -37,7 +40,7 @@ pub struct Destination {
 
 enum Rule {
     Hash {
-        keys: Vec<(Evaluator, Type)>,
+        keys: Placement,
         hot_hashes: Vec<u64>,
         hot_target: u16,
     },
@@ -50,7 +53,7 @@ enum Rule {
     },
 }
 
-/// The grid row number that tells a relay to forward a row to all of its receivers.
+/// The grid row number that tells a relay to forward a row to all of its receivers. The row's partition is subtracted from it.
 const EVERY_ROW: i16 = -1;
 
 impl Router {
@@ -61,14 +64,16 @@ impl Router {
             Router::ToRelay { destination, sent, grid } => {
                 let mut stops = destination.of(batch)?;
                 let width = grid.width();
+                let partitions = destination.partitions();
                 let rows = stops.iter_mut().map(|stop| {
-                    let row;
-                    (row, *stop) = if *stop == grid.segments() {
-                        (EVERY_ROW, width)
-                    } else {
-                        ((*stop / width) as i16, *stop % width)
-                    };
-                    row
+                    let segment = *stop >> partitions.ilog2();
+                    let partition = *stop & (partitions - 1);
+                    if segment == grid.segments() {
+                        *stop = width;
+                        return EVERY_ROW - partition as i16;
+                    }
+                    *stop = segment % width;
+                    (segment / width * partitions + partition) as i16
                 });
                 let mut columns = batch.project(sent).columns().to_vec();
                 columns.push(Arc::new(Int16Array::from_iter_values(rows)));
@@ -78,10 +83,12 @@ impl Router {
     }
 }
 
-/// Removes the last column of rows that are being forwarded, and returns the stops that it names among `receivers`.
+/// Removes the last column of rows that are being forwarded, and returns the targets that it names among `receivers`,
+/// each of which has so many `partitions`.
 /// [`Router::ToRelay`] appended that column, or else the sender that handed the rows to a collector did.
-pub fn take_stops(rows: &mut NarrowBatch, receivers: u16) -> Result<Vec<u16>> {
-    let stop = |row: &i16| if *row == EVERY_ROW { receivers } else { *row as u16 };
+pub fn take_stops(rows: &mut NarrowBatch, receivers: u16, partitions: u16) -> Result<Vec<u16>> {
+    let stop =
+        |&row: &i16| if row <= EVERY_ROW { receivers * partitions + (EVERY_ROW - row) as u16 } else { row as u16 };
     Ok(rows.pop_column()?.as_primitive::<Int16Type>().values().iter().map(stop).collect())
 }
 
@@ -100,7 +107,6 @@ impl Destination {
         segments: u16,
         meter: Arc<Meter>,
     ) -> Result<Option<Self>> {
-        let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
         let rule = match routing {
             Routing::Redistribute { keys, hot } => {
                 let (hot_hashes, hot_target) = match hot {
@@ -108,13 +114,12 @@ impl Destination {
                     HotKeys::Stay(hashes) => (hashes.clone(), home),
                     HotKeys::Broadcast(hashes) => (hashes.clone(), segments),
                 };
-                Rule::Hash { keys: keys.iter().map(compile).collect::<Result<_>>()?, hot_hashes, hot_target }
+                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes, hot_target }
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
             Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
             Routing::Narrow { keys, .. } | Routing::CappedBroadcast { keys, .. } | Routing::Standby { keys } => {
-                let keys = keys.iter().map(compile).collect::<Result<_>>()?;
-                Rule::Hash { keys, hot_hashes: Vec::new(), hot_target: home }
+                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes: Vec::new(), hot_target: home }
             }
             Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin => return Ok(None),
         };
@@ -125,7 +130,18 @@ impl Destination {
         };
         let rows_to_broadcast =
             if let Routing::CappedBroadcast { cap, .. } = *routing { Some(cap.into()) } else { None };
-        Ok(Some(Destination { rule, segments, rows_to_broadcast, meter }))
+        Ok(Some(Destination { rule, segments, is_partitioned: false, rows_to_broadcast, meter }))
+    }
+
+    /// Has a plain redistribution compute each row's partition too.
+    pub fn partitioned(self) -> Self {
+        assert!(matches!(self.rule, Rule::Hash { .. }) && self.rows_to_broadcast.is_none());
+        Self { is_partitioned: true, ..self }
+    }
+
+    /// The number of targets at each segment.
+    fn partitions(&self) -> u16 {
+        if self.is_partitioned { PARTITIONS as u16 } else { 1 }
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
@@ -155,14 +171,17 @@ impl Destination {
     fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
         match &self.rule {
             Rule::Hash { keys, hot_hashes, hot_target } => {
-                let mut size_check = BatchSizeCheck::default();
-                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((size_check.add(key.evaluate(batch)?)?, *ty));
-                let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
+                let hashes = keys.hashes(batch)?;
                 self.meter.keys.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
                 for hot in hot_hashes {
                     for (target, hash) in targets.iter_mut().zip(&hashes) {
                         *target = if hash == hot { *hot_target } else { *target };
+                    }
+                }
+                if self.is_partitioned {
+                    for (target, &hash) in targets.iter_mut().zip(&hashes) {
+                        *target = *target * PARTITIONS as u16 + partition_of(hash);
                     }
                 }
                 Ok(targets)
