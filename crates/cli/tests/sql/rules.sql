@@ -506,7 +506,7 @@ SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DIST
 SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
 SET ledgerline.grid_width = 2;
 -- fires: motion_collectors
-SELECT count(DISTINCT k) FROM fact;
+SELECT sum(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;
 -- does not fire: motion_collectors
 SELECT count(*) FROM fact;
