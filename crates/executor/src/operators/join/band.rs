@@ -17,6 +17,9 @@ use model::{Batch, Result};
 use super::keys::{is_integer, widened};
 use crate::rowset::{CACHED_ROWS, prefetch};
 
+/// A group of up to this many members is not searched: all are tested.
+const FEW: usize = 8;
+
 /// The two sides of a comparison, each over its own side's payload.
 struct Limit {
     probe: Evaluator,
@@ -79,11 +82,16 @@ impl Band {
         let reaches = values(self.floor.as_ref().map(|limit| &limit.probe), payload, i64::MAX, i64::MIN)?;
         let passes = values(self.ceiling.as_ref().map(|limit| &limit.probe), payload, i64::MIN, i64::MAX)?;
         for spans in spans.chunks_mut(CACHED_ROWS) {
-            spans.iter().for_each(|(_, span)| prefetch(bounds, span.start));
+            for (_, span) in &*spans {
+                // So many bounds lie in up to three cache lines.
+                [0, FEW / 2, FEW - 1].into_iter().for_each(|entry| prefetch(bounds, span.start + entry));
+            }
             for (row, span) in spans {
-                let group = &bounds[span.clone()];
-                let first = count_leading(group, |&(_, highest)| highest < passes[*row as usize]);
-                let end = count_leading(group, |&(floor, _)| floor <= reaches[*row as usize]);
+                let onward = &bounds[span.start..];
+                let passed = passes[*row as usize];
+                let reached = reaches[*row as usize];
+                let first = count_leading(onward, span.len(), |&(_, highest)| highest < passed);
+                let end = count_leading(onward, span.len(), |&(floor, _)| floor <= reached);
                 *span = span.start + first..span.start + end.max(first);
             }
         }
@@ -91,13 +99,16 @@ impl Band {
     }
 }
 
-/// How many entries satisfy `is_before`, given that those come first. Counting a few beats searching them.
+/// How many of the first `count` entries satisfy `is_before`, given that those come first. Testing a fixed few takes no
+/// branch, and so beats searching them.
 #[inline(always)]
-fn count_leading<T>(entries: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    if entries.len() <= 16 {
-        entries.iter().filter(|entry| is_before(entry)).count()
-    } else {
-        entries.partition_point(is_before)
+fn count_leading<T>(entries: &[T], count: usize, is_before: impl Fn(&T) -> bool) -> usize {
+    match entries.first_chunk::<FEW>() {
+        Some(few) if count <= FEW => {
+            let tests = few.iter().rev().fold(0u32, |tests, entry| tests << 1 | u32::from(is_before(entry)));
+            count.min(tests.trailing_ones() as usize)
+        }
+        _ => entries[..count].partition_point(is_before),
     }
 }
 
