@@ -1,7 +1,7 @@
 //! Chooses one segment's next step: first a primary that works, then a mirror that works, then a drain, then balance.
 //!
 //! Invariant: a copy is proposed as primary only if it has itself reported that it is whole, and a copy is dropped only
-//! while two other copies report that they are whole.
+//! while both members report, in their own epoch, that they are whole.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

@@ -77,9 +77,12 @@ impl Sightings {
         self.0.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.steady_since))
     }
 
+    /// Only reports from this epoch count. A copy may have been made a member on a report that it did not outlive, and
+    /// the copy that it replaced may then be the last whole one.
     pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
         [membership.primary, membership.mirror].iter().all(|member| {
             let report = member.and_then(|member| self.answer_of(now, segment, member));
+            let report = report.filter(|report| report.epoch == membership.epoch);
             report.is_some_and(|report| is_caught_up(report, membership) && report.durable >= membership.base)
         })
     }

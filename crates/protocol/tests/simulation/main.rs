@@ -14,6 +14,7 @@ mod copy;
 mod faults;
 mod layout;
 mod leader;
+mod lost_disks;
 mod network;
 mod rewind;
 mod scenarios;
