@@ -145,6 +145,7 @@ SPILLS = {
     # The few long rows come last, so a window in pieces would send them all to every segment.
     "long_edges": query(f"SELECT max(l) FROM (SELECT lag(pad, 1000) OVER (ORDER BY event_id) AS l FROM (SELECT event_id, {LATE_LONG} AS pad FROM {FIRST_EVENTS} OFFSET 0) a) w"),
     "long_arguments": query(f"SELECT max(l) FROM (SELECT lag({LATE_LONG}, 1000) OVER (ORDER BY event_id) AS l FROM {FIRST_EVENTS}) w"),
+    "long_lags": query(f"SELECT max(l) FROM (SELECT lag({LATE_LONG}) OVER (PARTITION BY event_id / 1000 ORDER BY event_id) AS l FROM {FIRST_EVENTS}) w"),
     "first_element": query(f"SELECT (array_agg(pad ORDER BY event_id DESC))[1], count(*) FROM {FAT} a"),
     "top_k": query(f"SELECT * FROM {FAT} a ORDER BY shipper_id, pad OFFSET 900000 LIMIT 10"),
     "set_operations": query(f"SELECT count(*) FROM (SELECT pad FROM {FAT} a EXCEPT ALL (SELECT pad FROM {FAT} b INTERSECT SELECT pad FROM {FAT} c WHERE shipper_id > 3)) s"),

@@ -25,8 +25,8 @@ async fn every_operator_finishes_on_more_rows_than_fit() {
 }
 
 #[tokio::test]
-async fn a_window_in_pieces_finishes_though_its_few_long_rows_lie_together() {
-    set_hogs_on_a_cluster("--rows 1000000 --clients 1 long_edges long_arguments").await;
+async fn a_window_finishes_though_its_few_long_rows_lie_together() {
+    set_hogs_on_a_cluster("--rows 1000000 --clients 1 long_edges long_arguments long_lags").await;
 }
 
 #[tokio::test]

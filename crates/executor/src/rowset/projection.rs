@@ -60,7 +60,12 @@ impl Projection {
 
     /// Applies it to as many of the first rows that are `pending`, a stack, as make a batch.
     pub fn apply_to_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
-        oversize::apply_to_next(pending, |batch| self.apply_within(batch, BatchSizeCheck::default()))
+        oversize::apply_to_next(pending, |batch| self.apply_if_small(batch))
+    }
+
+    /// Fails with 53200 if the result is too large for one batch. Fewer rows may then succeed.
+    pub fn apply_if_small(&self, batch: &Batch) -> Result<Batch> {
+        self.apply_within(batch, BatchSizeCheck::default())
     }
 
     pub fn apply_in_pieces(&self, batch: Batch, mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {

@@ -31,6 +31,7 @@ use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::ids;
 use crate::rowset::key::Order;
+use crate::rowset::oversize;
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
 
@@ -174,6 +175,8 @@ impl Writer for WindowWriter {
 struct Tapes {
     window: Arc<Window>,
     bucket: Option<Bucket>,
+    /// Sorted rows whose calls' arguments were too large to compute at once, with the next at the back.
+    pending: Vec<Batch>,
 }
 
 enum Bucket {
@@ -183,7 +186,7 @@ enum Bucket {
 
 impl Tapes {
     fn new(window: Arc<Window>) -> Self {
-        Self { window, bucket: None }
+        Self { window, bucket: None, pending: Vec::new() }
     }
 
     /// Does a batch's worth of work, which may complete a tape. Returns `None` when there is none left to do.
@@ -200,9 +203,14 @@ impl Tapes {
                 None => Some(window.split(sorter)?),
             },
             Some(Bucket::Splitting(mut sorted, mut splitter)) => {
-                let Some(rows) = sorted.next()? else { return splitter.finish().map(Some) };
-                if rows.rows() > 0 {
-                    tape = splitter.push(&rows, window.to_tape.apply(&rows.project(&window.carried))?)?;
+                if self.pending.is_empty() {
+                    let Some(rows) = sorted.next()? else { return splitter.finish().map(Some) };
+                    self.pending.push(rows);
+                }
+                let to_tape =
+                    |rows: &Batch| Ok((rows.clone(), window.to_tape.apply_if_small(&rows.project(&window.carried))?));
+                if let Some((rows, kept)) = oversize::apply_to_next(&mut self.pending, to_tape)? {
+                    tape = splitter.push(&rows, kept)?;
                 }
                 Some(Bucket::Splitting(sorted, splitter))
             }
