@@ -34,16 +34,18 @@ use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
+use crate::replay::Replay;
 use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::status::QueryRecord;
 
 /// Failover is promised within a minute.
-const RETRY_FOR: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A query with all that it needs in order to run, apart from its session.
+#[derive(Clone)]
 pub struct Dispatch {
     pub dispatcher: Arc<Dispatcher>,
     pub view: ReadView,
@@ -131,16 +133,25 @@ impl Dispatch {
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
     ) -> Result<Finished> {
-        // A client's data cannot be asked for twice.
-        let is_repeatable = client_data.is_none() && self.is_repeatable();
+        // A client's data cannot be asked for twice, so it must be kept.
+        let is_repeatable = (client_data.is_none() || self.view.is_mirrored) && self.is_repeatable();
+        let mut replay = client_data.take_if(|_| is_repeatable).map(|live| Replay::new(live, &self.memory));
         let mut give_up_at = None;
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
         let mut latest = None;
         loop {
             let rows_before = delivery.rows_accepted();
+            let is_memory_retry = memory_retry.is_some();
+            let attempt = async {
+                let Some(replay) = &mut replay else {
+                    return self.attempt(options, delivery, client_data.take(), is_memory_retry, &mut latest).await;
+                };
+                let latest = &mut latest;
+                Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), is_memory_retry, latest))).await
+            };
             let error = tokio::select! {
-                attempt = self.attempt(options, delivery, client_data.take(), memory_retry.is_some(), &mut latest) => match attempt {
+                attempt = attempt => match attempt {
                     Err(error) if error.retry == Retry::AfterInterruption => error,
                     Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
                     outcome => return outcome,
@@ -153,6 +164,7 @@ impl Dispatch {
                 pause = Duration::ZERO;
             }
             if !is_repeatable
+                || replay.as_ref().is_some_and(|replay| !replay.is_complete())
                 || delivery.has_begun() && !(error.retry == Retry::AfterInterruption && delivery.can_resume())
                 || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR)
             {
@@ -167,10 +179,10 @@ impl Dispatch {
         }
     }
 
-    /// A lost primary takes a transaction's earlier writes with it. Nor does a failed attempt undo what `set_config` or
-    /// `pg_cancel_backend` did.
+    /// A lost primary takes a transaction's earlier writes with it, unless they are mirrored. Nor does a failed attempt
+    /// undo what `set_config` or `pg_cancel_backend` did.
     fn is_repeatable(&self) -> bool {
-        self.view.work.statements.is_empty() && !self.query.root.has_effect()
+        (self.view.is_mirrored || self.view.work.statements.is_empty()) && !self.query.root.has_effect()
     }
 
     /// Tells the outlet, if there is one, that the rows of this plan come next. The plan may gain some output columns.
@@ -215,7 +227,7 @@ impl Dispatch {
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
         }
-        let query = copy_files::look_up(&self.query, &self.dispatcher, leader, segments).await?;
+        let query = copy_files::with_current_readers(&self.query, leader, segments).await?;
         self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
     }
 

@@ -57,7 +57,12 @@ crate::formats! {
         #[since(V2)] 51 => mirror: Option<u64>,
     }
 
-    struct OwnWrites { 0 => txn: TxnId, 1 => current: StatementNumber, 2 => earlier: RoaringBitmap }
+    struct OwnWrites {
+        0 => txn: TxnId,
+        1 => current: StatementNumber,
+        2 => earlier: RoaringBitmap,
+        #[since(V2)] 63 => is_mirrored: bool,
+    }
 
     enum Type {
         0 => Unknown,
