@@ -15,6 +15,7 @@ mod mirror_reads;
 mod operating;
 mod partitions;
 mod random_faults;
+mod random_writes;
 mod releases;
 mod restart;
 mod resumption;

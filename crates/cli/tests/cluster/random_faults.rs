@@ -37,7 +37,7 @@ const FAULTS: [Fault; 9] = {
     [KillProcess, KillBothCopies, KillHost, KillEverything, PauseProcess, PauseHost, EmptyDisk, OldDisk, DamagedDisk]
 };
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
