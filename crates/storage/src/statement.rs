@@ -218,7 +218,12 @@ impl FileBuilder {
 
     /// Adds a [patch](columnar::Patcher) of the file at a position in [`Statement::files`], and deletes that file's rows.
     /// The statement must hold the table's lock and have the latest snapshot, or any change to the file would conflict.
-    pub fn finish_patch(self, summary: FileSummary, position: u32, changed: RoaringBitmap) -> Result<Arc<FileRecord>> {
+    pub fn finish_patch(
+        self,
+        summary: FileSummary,
+        position: u32,
+        mut changed: RoaringBitmap,
+    ) -> Result<Arc<FileRecord>> {
         let statement = self.statement.clone();
         let storage = self.storage;
         let Listing { ids, files } = statement.listing(storage)?;
@@ -235,6 +240,8 @@ impl FileBuilder {
         let mut writes = statement.writes.lock();
         let table = writes.entry(storage).or_default();
         table.deleted.extend((!deleted.is_empty()).then_some((record.id, deleted)));
+        // Without runs, an UPDATE of a whole table would put a bit for each of its rows in memory and in the log.
+        changed.optimize();
         table.patched.insert(old.id, Successor { file: record.id, changed: Arc::new(changed) });
         Ok(record)
     }

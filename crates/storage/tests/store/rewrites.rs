@@ -124,3 +124,16 @@ fn a_base_is_kept_and_missed_for_as_long_as_a_patch_needs_it() {
     folder.reclaim(folder.autocommit(|it| delete(it, |_| true)));
     assert!(folder.data_files().is_empty());
 }
+
+/// With a bit for each row, an UPDATE of a whole large table would pass the limit on a write set.
+#[test]
+fn a_patch_of_every_row_has_a_small_write_set() {
+    let folder = Folder::new();
+    let rows: Vec<_> = (0..10).flat_map(many_rows).collect();
+    folder.autocommit(|it| insert(it, &rows));
+    let mut txn = folder.begin();
+    folder.run(&mut txn, |it| patch(it, |row| Some(!row))).unwrap();
+    let writes = folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
+    let bytes = model::codec::encoded_size(&*writes);
+    assert!(bytes < 1000, "{bytes} bytes");
+}
