@@ -16,7 +16,6 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use testbed::{Cluster, Role, Session, eventually, sqlstate};
 use tokio::time::{sleep, timeout};
-use tokio_postgres::Error;
 
 use crate::LEDGERLINE;
 use crate::random_faults::setting;
@@ -67,16 +66,27 @@ struct Model {
     added_to_shared: [i64; GROUPS],
 }
 
-/// The transaction failed because of a conflict or a fault.
-struct Interrupted;
+/// Why a transaction failed.
+#[derive(PartialEq)]
+enum Interrupted {
+    /// Another has changed one of the rows that it changes.
+    Conflict,
+    FaultOrAlteration,
+}
 
 async fn attempt(session: &Session, sql: &str) -> Result<Vec<String>, Interrupted> {
     let outcome = timeout(PATIENCE, session.try_rows(sql)).await.unwrap_or_else(|_| panic!("{sql} hung"));
     if let Some(state) = outcome.as_ref().err().and_then(sqlstate) {
         assert!(["40001", "40P01", "08007", "57P01", "57P03"].contains(&state), "{sql}: {outcome:?}");
     }
-    let message = |error: Error| error.as_db_error().map_or(error.to_string(), ToString::to_string);
-    outcome.map_err(|error| println!("{sql:.60} failed: {}", message(error))).map_err(|()| Interrupted)
+    outcome.map_err(|error| {
+        let reported = error.as_db_error();
+        println!("{sql:.60} failed: {}", reported.map_or(error.to_string(), ToString::to_string));
+        // The detail would say that a segment has forgotten where a sort put the rows.
+        let is_conflict =
+            reported.is_some_and(|it| it.message().ends_with("concurrent update") && it.detail().is_none());
+        if is_conflict { Interrupted::Conflict } else { Interrupted::FaultOrAlteration }
+    })
 }
 
 async fn connect(cluster: &Cluster) -> Session {
@@ -89,8 +99,10 @@ struct Writer {
     committed: Model,
     /// What the model will be if the last COMMIT, which failed, took effect after all.
     in_doubt: Option<Model>,
-    /// The statements since the last check that passed.
+    /// The latest statements.
     history: Vec<String>,
+    is_repeatable_read: bool,
+    has_changed_shared_rows: bool,
 }
 
 impl Writer {
@@ -98,16 +110,29 @@ impl Writer {
         let rows = (owner..FIRST_ROWS).step_by(OWNERS as usize).map(Row::new).collect();
         let committed = Model { commits: 0, rows, next_id: FIRST_ROWS + owner, added_to_shared: [0; GROUPS] };
         let random = StdRng::seed_from_u64(seed * OWNERS as u64 + owner as u64);
-        Writer { owner, random, committed, in_doubt: None, history: Vec::new() }
+        Writer {
+            owner,
+            random,
+            committed,
+            in_doubt: None,
+            history: Vec::new(),
+            is_repeatable_read: false,
+            has_changed_shared_rows: false,
+        }
     }
 
     async fn run(&mut self, session: &Session, sql: &str) -> Result<Vec<String>, Interrupted> {
         self.history.push(sql.chars().take(200).collect());
-        attempt(session, sql).await
+        let outcome = attempt(session, sql).await;
+        let may_conflict = self.is_repeatable_read && self.has_changed_shared_rows;
+        assert!(may_conflict || outcome != Err(Interrupted::Conflict), "a needless conflict: {:#?}", self.history);
+        outcome
     }
 
     /// Begins a transaction, and learns what became of the last. The lock waits for that one to be decided.
     async fn begin(&mut self, session: &Session, isolation: &str) -> Result<(), Interrupted> {
+        self.is_repeatable_read = isolation == "REPEATABLE READ";
+        self.has_changed_shared_rows = false;
         let progress = format!("progress_{}", self.owner);
         self.run(session, &format!("BEGIN ISOLATION LEVEL {isolation}; LOCK {progress}")).await?;
         let commits: u64 = self.run(session, &format!("SELECT commits FROM {progress}")).await?[0].parse().unwrap();
@@ -127,7 +152,7 @@ impl Writer {
         let mut model = self.committed.clone();
         self.check(session, &model).await?;
         self.history.drain(..self.history.len().saturating_sub(40));
-        if isolation == "REPEATABLE READ" {
+        if self.is_repeatable_read {
             // Meanwhile the others replace the files that this snapshot sees.
             sleep(Duration::from_millis(self.random.random_range(0..1500))).await;
         }
@@ -190,6 +215,7 @@ impl Writer {
             10 => {
                 let group = self.random.random_range(0..GROUPS);
                 model.added_to_shared[group] += value;
+                self.has_changed_shared_rows = true;
                 format!("UPDATE t SET amount = amount + {value} WHERE owner = {NOBODY} AND id % {GROUPS} = {group}")
             }
             // Enough statements to be bundled.
@@ -234,11 +260,19 @@ impl Model {
 
 /// Does one thing that rewrites files but changes nothing that a writer reads.
 async fn maintain(session: &Session, random: &mut StdRng) -> Result<(), Interrupted> {
-    let statements =
-        ["VACUUM t", "CLUSTER t USING by_day", "CLUSTER t USING by_note", "ALTER TABLE t SET WITHOUT CLUSTER"];
-    if let Some(sql) = statements.get(random.random_range(0..=statements.len())) {
-        return attempt(session, sql).await.map(drop);
-    }
+    // Most of the time it leaves the table's definition alone, since a change fails the older snapshots' writes.
+    let sql = match random.random_range(0..30) {
+        0 | 1 => return patch_a_new_column(session).await,
+        2 => "CLUSTER t USING by_day",
+        3 => "CLUSTER t USING by_note",
+        4 => "ALTER TABLE t SET WITHOUT CLUSTER",
+        5..15 => "CLUSTER",
+        _ => "VACUUM t",
+    };
+    attempt(session, sql).await.map(drop)
+}
+
+async fn patch_a_new_column(session: &Session) -> Result<(), Interrupted> {
     attempt(session, "ALTER TABLE t DROP COLUMN IF EXISTS extra; ALTER TABLE t ADD COLUMN extra int8 DEFAULT 7")
         .await?;
     let shared = format!("owner = {NOBODY} AND id % 3 = 0");
@@ -281,7 +315,7 @@ async fn random_changes_match_a_model_through_patches_sorts_and_faults() {
     let columns = "id int8, owner int8, place int8, day int8, amount int8, note text, filler text";
     session.run("SET ledgerline.table_partitions = 10").await;
     session.run(&format!("CREATE TABLE t ({columns}) DISTRIBUTED BY (place); RESET ledgerline.table_partitions")).await;
-    session.run("CREATE INDEX by_day ON t (day); CREATE INDEX by_note ON t (note)").await;
+    session.run("CREATE INDEX by_day ON t (day); CREATE INDEX by_note ON t (note); CLUSTER t USING by_day").await;
     session.run(&insert(0..FIRST_ROWS, 1)).await;
     for owner in 0..WRITERS {
         session.run(&format!("CREATE TABLE progress_{owner} AS SELECT 0 AS commits")).await;
@@ -300,6 +334,8 @@ async fn random_changes_match_a_model_through_patches_sorts_and_faults() {
     }));
     let maintenance = async {
         let mut random = StdRng::seed_from_u64(seed);
+        // However short the run, it has this.
+        let _ = patch_a_new_column(&connect(&cluster).await).await;
         while !is_over.load(Relaxed) {
             let _ = maintain(&connect(&cluster).await, &mut random).await;
             sleep(Duration::from_millis(200)).await;
