@@ -53,5 +53,6 @@ The sort took 8.2 s and 61 processor seconds, and a primary peaked at 97 MiB. Lo
 
 - A file that arrives in order is rewritten once all the same, and so is a sorted file that compaction only thins. Zones could show that it needs no sort.
 - The sort spells out dictionary text, so a step's temporary files can be many times its 256 MiB.
-- A file that is patched while it is being sorted is sorted again later. Large updates that never pause would keep it from being sorted.
+- A file that is patched while it is being sorted is sorted again later. Large updates that never pause keep the background from sorting it.
+  At first they also kept `CLUSTER` from ending, or let it end with the patched files unsorted, as an independent review found. It now takes the table's lock for the step after a race.
 - `DESC` is not kept.

@@ -3,6 +3,9 @@
 //! The rewriting takes no lock. Only the commit does, the one that UPDATE takes, so that no delete is in flight against
 //! the files being replaced. Old snapshots keep the old files until the horizon passes.
 //!
+//! The work on a file is wasted if an UPDATE patches it meanwhile. CLUSTER must end all the same, so after a step that
+//! raced with an UPDATE or a DELETE, it takes the lock before the next step begins.
+//!
 //! Invariant: a table has at most one compaction at a time.
 
 use std::collections::{BTreeSet, HashMap};
@@ -14,6 +17,7 @@ use model::catalog::Table;
 use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, TxnId};
 use protocol::Compact;
 use roaring::RoaringBitmap;
+use tokio::sync::broadcast::{self, error::TryRecvError};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Changes, Leader, Snapshot};
@@ -34,20 +38,37 @@ enum Effort {
     Background,
     Vacuum,
     /// The caller has the table's turn to compact. The rows of this transaction and later ones are left alone.
-    Cluster(TxnId),
+    Cluster {
+        sort_before: TxnId,
+        /// Whether to keep UPDATE and DELETE away for the whole step.
+        locks_first: bool,
+    },
+}
+
+/// What one step of compaction did.
+#[derive(Default)]
+struct Step {
+    /// The segments that rewrote something.
+    rewritten: BTreeSet<SegmentId>,
+    /// Whether an UPDATE or a DELETE may have committed while they worked.
+    has_raced: bool,
 }
 
 impl Leader {
-    /// Puts the rows that the table has now completely in its declared order. Readers and writers go on meanwhile.
+    /// Puts the rows that the table has now completely in its declared order. Readers and loads go on meanwhile.
     pub async fn cluster(self: &Arc<Self>, table: &Table) -> Result<()> {
         // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
         let turn = self.begin();
         self.while_leading(self.compactions.acquire(turn.id(), table.id, LockMode::Exclusive)).await?;
-        let effort = Effort::Cluster(self.begin().id());
+        let sort_before = self.begin().id();
         for storage in table.storages() {
             let mut segments = segments_of(table);
+            let mut locks_first = false;
             while !segments.is_empty() {
-                segments = self.compact_once(table.id, storage, &segments, effort).await?;
+                let effort = Effort::Cluster { sort_before, locks_first };
+                let step = self.compact_once(table.id, storage, &segments, effort).await?;
+                segments = step.rewritten;
+                locks_first = step.has_raced;
             }
         }
         Ok(())
@@ -59,7 +80,7 @@ impl Leader {
             let mut segments = segments_of(table);
             for _ in 0..MOST_ROUNDS {
                 if !segments.is_empty() {
-                    segments = self.compact_once(table.id, storage, &segments, Effort::Vacuum).await?;
+                    segments = self.compact_once(table.id, storage, &segments, Effort::Vacuum).await?.rewritten;
                 }
             }
         }
@@ -127,7 +148,7 @@ impl Leader {
         let segments = segments_of(table);
         let mut is_done = true;
         for storage in table.storages() {
-            is_done &= self.compact_once(table.id, storage, &segments, Effort::Background).await?.is_empty();
+            is_done &= self.compact_once(table.id, storage, &segments, Effort::Background).await?.rewritten.is_empty();
         }
         Ok(is_done)
     }
@@ -143,36 +164,42 @@ impl Leader {
         }
     }
 
-    /// Compacts one partition, and returns the segments that rewrote something.
+    /// Takes one step in compacting a partition.
     async fn compact_once(
         self: &Arc<Self>,
         table: ObjectId,
         storage: StorageId,
         segments: &BTreeSet<SegmentId>,
         effort: Effort,
-    ) -> Result<BTreeSet<SegmentId>> {
+    ) -> Result<Step> {
         let transaction = self.begin();
         transaction.wait_out_drain().await;
-        if !matches!(effort, Effort::Cluster(_)) {
-            self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+        match effort {
+            Effort::Cluster { locks_first: true, .. } => transaction.lock(table, LockMode::Modify).await?,
+            Effort::Cluster { locks_first: false, .. } => {}
+            Effort::Background | Effort::Vacuum => {
+                self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+            }
         }
+        let modified_tables = self.modified_tables.subscribe();
         let snapshot = self.snapshot().await?;
         let table = snapshot.catalog().get(table).and_then(|relation| relation.as_table());
         let Some(table) = table.filter(|table| has_storage(table, storage)) else {
-            return Ok(BTreeSet::new());
+            return Ok(Step::default());
         };
         let rewrites =
             segments.iter().map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), effort));
         let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
         if rewritten.is_empty() {
-            return Ok(rewritten);
+            return Ok(Step::default());
         }
         let patience = if effort == Effort::Background { LOCK_PATIENCE } else { Duration::MAX };
         let locked = tokio::time::timeout(patience, transaction.lock(table.id, LockMode::Modify)).await;
         locked.map_err(|_| SqlError::interrupted("the table is being updated"))??;
+        let has_raced = may_have_announced(modified_tables, table.id);
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
-        Ok(rewritten)
+        Ok(Step { rewritten, has_raced })
     }
 
     /// Returns the segment if it wrote anything.
@@ -192,11 +219,21 @@ impl Leader {
             storage,
             stamp: snapshot.stamp(segment, &route, Some(own)),
             thorough: effort == Effort::Vacuum,
-            sort_before: if let Effort::Cluster(txn) = effort { Some(txn) } else { None },
+            sort_before: if let Effort::Cluster { sort_before, .. } = effort { Some(sort_before) } else { None },
         };
         tokio::select! {
             wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),
             () = self.route_lost(segment, &route) => Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
+        }
+    }
+}
+
+fn may_have_announced(mut announcements: broadcast::Receiver<ObjectId>, table: ObjectId) -> bool {
+    loop {
+        match announcements.try_recv() {
+            Ok(other) if other != table => {}
+            Ok(_) | Err(TryRecvError::Lagged(_)) => return true,
+            Err(TryRecvError::Empty | TryRecvError::Closed) => return false,
         }
     }
 }

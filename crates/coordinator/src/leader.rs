@@ -11,11 +11,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use model::catalog::Numbering;
 use model::version::SUPPORTED;
-use model::{CoordinatorId, Epoch, Site, SqlError, StorageId, Term, TxnId};
+use model::{CoordinatorId, Epoch, ObjectId, Site, SqlError, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{ClusterLayout, Command, LayoutChange};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +37,8 @@ const IDLE_CONFIRMATION: Duration = Duration::from_millis(500);
 const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
 /// How long a leader goes on without a majority. By then the others, if they are up, have elected a new leader.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(4);
+/// A compaction that has missed more announcements than this assumes that one was of its table.
+const MODIFIED_TABLES_KEPT: usize = 4096;
 
 /// A coordinator's time as leader. Once that ends, everything here fails with 40001, or for a commit 08007.
 pub struct Leader {
@@ -55,6 +57,8 @@ pub struct Leader {
     pub(crate) compactions: LockManager,
     /// The storages that commits have changed since compaction last looked.
     pub(crate) written_storages: Mutex<BTreeSet<StorageId>>,
+    /// Announces each table that a commit may have updated, before its lock is released.
+    pub(crate) modified_tables: broadcast::Sender<ObjectId>,
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     /// Follows the state's epoch, for those who need not wake at every commit.
@@ -106,6 +110,7 @@ impl Leader {
             locks: LockManager::default(),
             compactions: LockManager::default(),
             written_storages: Mutex::default(),
+            modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             epoch,
             confirmations,

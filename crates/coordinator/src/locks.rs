@@ -21,6 +21,11 @@ impl HeldLocks {
     pub fn bytes(&self) -> usize {
         self.0.capacity() * size_of::<(ObjectId, LockMode)>()
     }
+
+    /// The tables whose rows the holder may update or delete.
+    pub(crate) fn modifiable(&self) -> impl Iterator<Item = ObjectId> {
+        self.0.iter().filter(|(_, mode)| **mode >= LockMode::Modify).map(|(table, _)| *table)
+    }
 }
 
 #[derive(Default)]

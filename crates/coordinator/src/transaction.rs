@@ -160,6 +160,7 @@ impl Transaction {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
             leader.written_storages.lock().extend(&changes.storages);
+            self.locks().modifiable().for_each(|table| _ = leader.modified_tables.send(table));
             // The client's next statement must find the locks free.
             drop(self);
             let outcome = match outcome {

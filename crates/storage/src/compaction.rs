@@ -10,6 +10,7 @@ use std::ops::Range;
 use columnar::VisibleFile;
 use model::{ColumnNumber, Result, TxnId};
 
+use crate::FileId;
 use crate::clustering::{self, Candidate};
 use crate::manifest::{Entry, Listing};
 
@@ -45,8 +46,13 @@ pub struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    /// The positions of the files to rewrite next, if any are worth it.
-    pub(crate) fn choose(&self, listing: &Listing) -> Result<Option<Vec<usize>>> {
+    /// The positions of the files to rewrite next, if any are worth it. `first_writer` gives the transaction that wrote
+    /// a file, or its base if it is a patch.
+    pub(crate) fn choose(
+        &self,
+        listing: &Listing,
+        first_writer: impl Fn(FileId) -> Result<TxnId>,
+    ) -> Result<Option<Vec<usize>>> {
         if self.sort_before.is_none() {
             let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
             if let Some(range) = choose(&weights.collect::<Result<Vec<_>>>()?, self.thorough) {
@@ -57,7 +63,11 @@ impl Goal<'_> {
         let mut candidates = Vec::new();
         for (position, (id, file)) in listing.ids.iter().zip(listing.files.iter()).enumerate() {
             let is_sorted = file.summary.sorted_by.starts_with(self.key);
-            if is_sorted || self.sort_before.is_none_or(|first_ignored| id.txn < first_ignored) {
+            let is_too_new = match self.sort_before {
+                Some(first_ignored) => first_writer(*id)? >= first_ignored,
+                None => false,
+            };
+            if is_sorted || !is_too_new {
                 let rows = file.live_rows();
                 let bytes = file.summary.bytes * rows / u64::from(file.summary.rows).max(1);
                 candidates.push(Candidate { position, bytes, rows, is_sorted, keys: file.summary.key_range(leading)? });

@@ -2,7 +2,8 @@
 //!
 //! A row's place in a compaction's new files is its rank among the rows that were live, or else the [`Permutation`] has it.
 //! That lets a delete follow its row, whichever of the two commits first. So compaction takes no lock while it works, is
-//! not starved by a table that is updated every second, and does not make a REPEATABLE READ transaction fail.
+//! not starved by small updates every second, and does not make a REPEATABLE READ transaction fail. A patch, though,
+//! deletes every row of its file, and so also the copies of them that a compaction has made meanwhile.
 //!
 //! Invariant: of two transactions that delete one row, the second fails.
 

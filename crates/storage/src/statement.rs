@@ -86,7 +86,8 @@ impl Statement {
     /// returned as the statement's only writes: in the order of the goal's key if there is one, and otherwise as they are.
     pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<Arc<[VisibleFile]>>> {
         let listing = self.listing(storage)?;
-        let Some(chosen) = goal.choose(&listing)? else { return Ok(None) };
+        let first_writer = |id| self.record(storage, id).map(|file| file.base.as_ref().map_or(id, |base| base.id).txn);
+        let Some(chosen) = goal.choose(&listing, first_writer)? else { return Ok(None) };
         let inputs: Vec<_> = chosen.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
         let files = inputs.iter().map(|(_, file)| file.clone()).collect();
         let permutation = (!goal.key.is_empty()).then(PermutationBuilder::default);

@@ -139,6 +139,17 @@ async fn no_row_is_lost_or_comes_back_when_hosts_die_during_sorts_and_updates() 
     assert_mirrors_equal_primaries(&cluster).await;
 }
 
+/// A scan sees rows in about their stored order, in which each sorted file is one ascending run. Its workers may swap blocks.
+async fn has_sorted_files(session: &Session) -> bool {
+    let descents = "SELECT count(*) FROM (SELECT day < lag(day) OVER () AS descends \
+                    FROM (SELECT day FROM t WHERE gp_segment_id = 0) stored) pairs WHERE descends";
+    session.value(descents).await.parse::<i64>().unwrap() < 100
+}
+
+async fn await_sorted_files(session: &Session) {
+    eventually("compaction has sorted the rows", async || has_sorted_files(session).await.then_some(())).await;
+}
+
 #[tokio::test]
 async fn back_dated_rows_are_put_in_order_without_being_asked() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
@@ -147,11 +158,7 @@ async fn back_dated_rows_are_put_in_order_without_being_asked() {
     session.run("CREATE INDEX by_day ON t (day); ALTER TABLE t CLUSTER ON by_day").await;
     for loads in 1..=2 {
         session.run(&load(loads * 100_000, 100_000)).await;
-        // A scan sees rows in their stored order, in which each sorted file is one ascending run.
-        let descents = "SELECT count(*) FROM (SELECT day < lag(day) OVER () AS descends \
-                        FROM (SELECT day FROM t WHERE gp_segment_id = 0) stored) pairs WHERE descends";
-        let is_sorted = async || (session.value(descents).await.parse::<i64>().unwrap() < 100).then_some(());
-        eventually("compaction has sorted the rows", is_sorted).await;
+        await_sorted_files(&session).await;
         assert_eq!(session.value("SELECT count(*) FROM t WHERE day = 7").await, (loads * 100).to_string());
     }
 }
@@ -173,4 +180,53 @@ async fn a_patched_table_is_whole_on_copies_that_were_made_from_nothing() {
     cluster.await_health().await;
     let totals = "SELECT sum(amount) || ' ' || count(*) FILTER (WHERE day = -1) FROM t WHERE note = md5(id::text)";
     assert_eq!(cluster.connect().await.value(totals).await, "100000 15000");
+}
+
+/// Runs CLUSTER on a table of two loads, each of which is first sorted by itself if `is_presorted`.
+async fn cluster_among_updates(is_presorted: bool) {
+    const MOST_UPDATES: i64 = 100;
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (id int8, day int8, amount int8, note text) DISTRIBUTED BY (id)").await;
+    session.run("CREATE INDEX by_day ON t (day)").await;
+    for loads in 1..=2 {
+        session.run(&load(loads * 100_000, 100_000)).await;
+        // Two sorted files that overlap are too few for the background to merge.
+        if is_presorted {
+            session.run("ALTER TABLE t CLUSTER ON by_day").await;
+            await_sorted_files(&session).await;
+        }
+    }
+    let updates = AtomicI64::new(0);
+    // One of the two always holds the table's lock, so each sort begins while a patch is about to commit.
+    let keep_updating = async || {
+        let session = cluster.connect().await;
+        while updates.fetch_add(1, Relaxed) < MOST_UPDATES {
+            session.run("UPDATE t SET amount = amount + 1; SELECT pg_sleep(0.2)").await;
+        }
+    };
+    let sort = async {
+        eventually("the updates begin", async || (updates.load(Relaxed) > 2).then_some(())).await;
+        session.run("CLUSTER t USING by_day").await;
+        assert!(has_sorted_files(&session).await);
+        assert_eq!(
+            session.value("SELECT files FROM gp_table_size WHERE relname = 't'").await,
+            "2",
+            "one on each segment"
+        );
+        assert!(updates.swap(MOST_UPDATES, Relaxed) < MOST_UPDATES, "CLUSTER went on for as long as the updates did");
+    };
+    tokio::join!(keep_updating(), keep_updating(), sort);
+    let counts = "SELECT count(*), count(DISTINCT id), count(DISTINCT amount) FROM t";
+    assert_eq!(session.value(counts).await, "200000|200000|1");
+}
+
+#[tokio::test]
+async fn cluster_ends_although_updates_keep_patching_the_files_that_it_merges() {
+    cluster_among_updates(true).await;
+}
+
+#[tokio::test]
+async fn cluster_sorts_files_that_are_patched_after_it_begins() {
+    cluster_among_updates(false).await;
 }
