@@ -7,9 +7,13 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
+use columnar::ScanRound;
 use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
+use memory::packing::NarrowBatch;
 use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
@@ -17,12 +21,13 @@ use plan::logical::CteId;
 use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
 use tokio::sync::mpsc;
 
+use crate::checkpoints::Checkpoints;
 use crate::operator::{Breaker, Collective, Writer};
 use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
-use crate::stream::Rows;
+use crate::stream::{Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
 
@@ -39,6 +44,13 @@ pub enum Prepared {
     Spool(Arc<Spool>),
 }
 
+/// What the workers of a phase put into its sink.
+enum Input {
+    Rows(Vec<Rows>),
+    /// From a [partitioned](crate::runtime::partitioned) motion.
+    Messages(Vec<Messages>),
+}
+
 /// One job on one site, as the runtime sees it.
 pub struct Run {
     pub local: SiteContext,
@@ -50,7 +62,13 @@ pub struct Run {
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
-    /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
+    pub began: Instant,
+    /// Only the coordinator's has any rows.
+    pub checkpoints: Arc<Checkpoints>,
+    /// While a checkpoint is filled in rounds: its driving scan, and the part of the table that this is to read now.
+    pub round: Mutex<Option<(NodeId, Arc<ScanRound>)>>,
+    /// The nodes beneath complete checkpoints, and beneath the probe sides of joins that have no build rows on any site.
+    /// They never run.
     skipped: Mutex<HashSet<NodeId>>,
     /// The standby motions that have turned out not to be needed. Their rows stay where they are.
     bypassed: Mutex<HashSet<MotionId>>,
@@ -64,6 +82,7 @@ impl Run {
         most_workers: usize,
         results: Option<mpsc::Sender<Batch>>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
+        checkpoints: Arc<Checkpoints>,
     ) -> Self {
         assert_eq!(results.is_some(), local.here == Site::Coordinator, "only the coordinator delivers results");
         Run {
@@ -73,6 +92,9 @@ impl Run {
             filters: Mutex::default(),
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
+            began: Instant::now(),
+            checkpoints,
+            round: Mutex::default(),
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
             most_workers,
@@ -91,6 +113,7 @@ impl Run {
     }
 
     pub async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
+        self.skip_complete_checkpoints(&plan.root);
         for phase in phases::of_plan(&plan.root) {
             self.run_phases(vec![phase]).await?;
             self.phases_done.fetch_add(1, Relaxed);
@@ -112,10 +135,17 @@ impl Run {
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
                 let width =
                     if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.most_workers) };
+                if let Sink::Breaker(node, BreakerKind::Checkpoint) = phase.sink {
+                    self.fill_checkpoint(node, width).await?;
+                    continue;
+                }
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if self.local.grid.contains(phase.gang, self.local.here) {
-                    let workers = self.open(phase.input, phase.gang, width)?;
-                    try_join(feeders, self.fill(&phase, workers, width)).await?;
+                    let input = match self.open_messages(phase.input, phase.gang, width) {
+                        Some(workers) => Input::Messages(workers),
+                        None => Input::Rows(self.open(phase.input, phase.gang, width)?),
+                    };
+                    try_join(feeders, self.fill(&phase, input, width)).await?;
                 } else {
                     feeders.await?;
                 }
@@ -127,6 +157,14 @@ impl Run {
             }
             Ok(())
         })
+    }
+
+    /// Sees to it that neither `node` nor anything beneath it runs.
+    pub fn skip(&self, node: &Node) {
+        node.visit(&mut |below| {
+            self.skipped.lock().insert(below.id);
+            self.prepared.lock().remove(&below.id);
+        });
     }
 
     pub fn is_skipped(&self, node: &Node) -> bool {
@@ -164,16 +202,13 @@ impl Run {
             matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
         if join::is_true_everywhere(&self.local, motion, !has_rows).await? {
             self.local.context.rules.record(Rule::ProbeSideSkipping);
-            node.inputs[0].visit(&mut |below| {
-                self.skipped.lock().insert(below.id);
-                self.prepared.lock().remove(&below.id);
-            });
+            self.skip(&node.inputs[0]);
         }
         Ok(())
     }
 
     /// Runs this site's senders and relays for the motions that flow into `node`, which `gang` runs.
-    fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
+    pub fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if self.is_skipped(node) {
                 return Ok(());
@@ -192,6 +227,10 @@ impl Run {
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
             }
+            // The next round needs its filters again.
+            if self.round.lock().is_some() {
+                return Ok(());
+            }
             // Every scan that could use them has been opened by now. One that still runs ends with this phase.
             for made in node.operator.runtime_filters() {
                 if let Entry::Occupied(mut filter) = self.filters.lock().entry(made.id) {
@@ -205,19 +244,20 @@ impl Run {
         })
     }
 
-    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, workers: Vec<Rows>, width: usize) -> Result<()> {
-        match phase.sink {
-            Sink::Build(node) => {
+    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, input: Input, width: usize) -> Result<()> {
+        match (phase.sink, input) {
+            (Sink::Build(node), input) => {
                 let sites = self.local.grid.size(phase.gang).into();
-                let builder = join::Builder::new(node, &self.local.setup(node, width), sites, &self.local.tuning)?;
-                self.write_all(node, workers, || Ok(builder.writer())).await?;
+                let setup = self.local.setup(node, width);
+                let builder = join::Builder::new(node, &setup, sites, &self.placement_keys(node), &self.local.tuning)?;
+                self.write_all(node, input, || Ok(builder.writer())).await?;
                 let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
                     self.complete_filter(filter).await?;
                 }
             }
-            Sink::Prefilter(node) => {
+            (Sink::Prefilter(node), input) => {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
                 let memory = &self.local.meter(node).memory;
                 let sites = self.local.grid.size(phase.gang).into();
@@ -229,10 +269,16 @@ impl Run {
                     &self.local.tuning,
                 );
                 let writer = || join::PrefilterWriter::new(node, plan, &filter, &self.local.context);
-                self.write_all(node, workers, || Ok(Box::new(writer()?))).await?;
+                self.write_all(node, input, || Ok(Box::new(writer()?))).await?;
                 self.complete_filter(filter).await?;
             }
-            Sink::Breaker(node, kind) => {
+            (Sink::Breaker(node, _), input @ Input::Messages(_)) => {
+                let breaker = self.breaker_of_messages(node, width)?;
+                let rows = self.write_all(node, input, || breaker.clone().writer()).await?;
+                let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
+                self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
+            }
+            (Sink::Breaker(node, kind), Input::Rows(workers)) => {
                 let setup = self.local.setup(node, width);
                 let collective = |it: Arc<dyn Collective>| (it.clone() as Arc<dyn Breaker>, Some(it));
                 let (breaker, collective) = match kind {
@@ -241,10 +287,11 @@ impl Run {
                     BreakerKind::PiecewiseWindow => collective(window::piecewise_window(node, &setup)?),
                     BreakerKind::RangePartition => collective(ranges::partition::range_partition(node, &setup)?),
                     BreakerKind::Coarsen => collective(ranges::coarsen::coarsen(node, &setup)?),
+                    BreakerKind::Checkpoint => unreachable!("a checkpoint runs its own phase"),
                     BreakerKind::Aggregate => (aggregate::complete(node, &setup)?, None),
                 };
                 let workers = self.with_scan_bound(node, workers)?.into_iter().map(coalesce).collect();
-                let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
+                let rows = self.write_all(node, Input::Rows(workers), || breaker.clone().writer()).await?;
                 let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
                 let breaker = match collective {
                     Some(collective) => self.run_rounds(node, collective, workers).await?,
@@ -252,15 +299,16 @@ impl Run {
                 };
                 self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
             }
-            Sink::Spool(node) => {
+            (Sink::Spool(node), Input::Rows(workers)) => {
                 let Operator::With { cte, .. } = node.operator else { unreachable!("only a With fills a spool") };
                 let spool = SpoolWriter::new(phase.input.column_ids(), &self.local.meter(node).memory);
                 // Every reader would pay again for each tiny batch.
                 let workers = workers.into_iter().map(coalesce).collect();
-                self.write_all(node, workers, || Ok(Box::new(spool.clone()))).await?;
+                self.write_all(node, Input::Rows(workers), || Ok(Box::new(spool.clone()))).await?;
                 self.offer(cte, &spool.into_spool(), &node.inputs[1]);
             }
-            Sink::Results => {
+            (Sink::Spool(_) | Sink::Results, Input::Messages(_)) => unreachable!("no motion is partitioned for these"),
+            (Sink::Results, Input::Rows(workers)) => {
                 let results = self.results.as_ref().expect("the coordinator has the results");
                 let deliver = |mut rows: Rows| {
                     let results = results.clone();
@@ -287,17 +335,33 @@ impl Run {
     async fn write_all(
         &self,
         sink: &Node,
-        workers: Vec<Rows>,
+        input: Input,
         new_writer: impl Fn() -> Result<Box<dyn Writer>>,
     ) -> Result<usize> {
-        let drain = |mut rows: Rows| {
+        match input {
+            Input::Rows(workers) => self.drain(sink, workers, new_writer, Batch::rows, Writer::push).await,
+            Input::Messages(workers) => {
+                self.drain(sink, workers, new_writer, NarrowBatch::rows, Writer::push_message).await
+            }
+        }
+    }
+
+    async fn drain<T: Send + 'static>(
+        &self,
+        sink: &Node,
+        workers: Vec<BoxStream<'static, Result<T>>>,
+        new_writer: impl Fn() -> Result<Box<dyn Writer>>,
+        rows_of: fn(&T) -> usize,
+        push: fn(&mut (dyn Writer + 'static), T) -> Result<()>,
+    ) -> Result<usize> {
+        let drain = |mut rows: BoxStream<'static, Result<T>>| {
             let mut writer = new_writer()?;
             let meter = self.local.meter(sink);
             Ok(async move {
                 let mut count = 0;
                 while let Some(batch) = rows.try_next().await? {
-                    count += batch.rows();
-                    meter.time(|| writer.push(batch))?;
+                    count += rows_of(&batch);
+                    meter.time(|| push(&mut *writer, batch))?;
                 }
                 meter.time(|| writer.finish()).map(|()| count)
             })

@@ -17,18 +17,22 @@ use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
 use super::collector::{Collectors, Handover};
-use super::receive::{Messages, is_merged, listen, listen_narrow, widen};
+use super::receive::{is_merged, listen, listen_narrow, widen};
 use super::route::{Destination, Router, is_by_row, take_stops};
 use crate::operators::rowwise;
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
-use crate::rowset::scatter::Scatter;
-use crate::stream::Rows;
+use crate::rowset::placement::PARTITIONS;
+use crate::rowset::scatter::{MessageShape, Scatter};
+use crate::stream::{Messages, Rows};
 use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
+/// A message with fewer rows is sent as if it were unsorted, since its receiver would pay more for its short runs than
+/// for sorting it again with others.
+const LEAST_PARTITIONED_ROWS: usize = 1024;
 /// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
@@ -55,12 +59,15 @@ struct Outlet {
     receivers: u16,
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
+    shape: MessageShape,
     is_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
     most_under_way: usize,
     /// One worker's part of the buffer.
     buffer_bytes: usize,
+    /// What that part may grow to, with spare memory.
+    stretched_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
     uses_large_buffers: bool,
     /// A load's buffer grows with borrowed memory while it has fewer rows and fewer bytes than these.
@@ -86,7 +93,7 @@ enum Payload {
     Batches(Rows),
 }
 
-/// One worker's rows that wait to be sent, sorted by their stops.
+/// One worker's rows that wait to be sent.
 struct RowBuffer {
     rows: Scatter,
     held: Reservation,
@@ -110,6 +117,8 @@ pub async fn send(
         Destination::new(&motion.routing, &available, &local.context, home, grid.segments(), local.meter(node))?;
     let workers = match destination {
         Some(destination) => {
+            let is_partitioned = local.partitioned_motions.contains(&node.id);
+            let destination = if is_partitioned { destination.partitioned() } else { destination };
             let router = Arc::new(match grid.has_relays() {
                 true => Router::ToRelay { destination, sent, grid },
                 false => Router::Direct { destination, sent },
@@ -151,7 +160,12 @@ async fn send_leg(
     // Each leg mixes them anew.
     let is_loading = local.loading.contains(&node.id);
     let legs = if local.grid.has_relays() { 2 } else { 1 };
+    let is_last_leg = leg == Leg::Second || !local.grid.has_relays();
     let parts = if is_loading { 4 * legs } else { workers.len() };
+    let buffer_bytes = local.tuning.motion_buffer_bytes / parts;
+    let uses_large_buffers = (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
+        && !is_loading
+        && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
     let sender = Arc::new(local.streams.sender((motion.id, leg), stops));
     let collectors = Collectors::of(local, node, motion, leg);
     let mut collected = collectors.and_then(|collectors| collectors.collect(local, motion, stops, sender.clone()));
@@ -168,6 +182,11 @@ async fn send_leg(
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
         narrows: is_by_row(&motion.routing) && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
+        shape: MessageShape {
+            most_rows: MESSAGE_ROWS,
+            partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
+            least_partitioned_rows: if local.tuning.force_spill { 2 } else { LEAST_PARTITIONED_ROWS },
+        },
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::RoundRobin) {
@@ -175,10 +194,16 @@ async fn send_leg(
         } else {
             1
         },
-        buffer_bytes: local.tuning.motion_buffer_bytes / parts,
-        uses_large_buffers: (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
-            && !is_loading
-            && local.context.rules.try_fire(Rule::ElasticMotionBuffers),
+        buffer_bytes,
+        stretched_bytes: match uses_large_buffers {
+            true => STRETCH * buffer_bytes,
+            // Many workers would otherwise each send small messages.
+            false if !is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers) => {
+                (STRETCH * buffer_bytes).min(local.tuning.motion_buffer_bytes / 2)
+            }
+            false => buffer_bytes,
+        },
+        uses_large_buffers,
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
@@ -254,7 +279,7 @@ impl Outlet {
 
     fn row_buffer(&self) -> RowBuffer {
         RowBuffer {
-            rows: Scatter::keeping_dictionaries(usize::from(self.receivers) + 1).narrowing(self.narrows),
+            rows: Scatter::new((usize::from(self.receivers) + 1) * self.shape.partitions).narrowing(self.narrows),
             held: self.meter.memory.reservation(),
             borrowed: self.meter.memory.reservation(),
         }
@@ -274,7 +299,8 @@ impl Outlet {
     async fn forward(&self, mut messages: Messages, mut buffer: RowBuffer) -> Result<()> {
         while let Some(mut rows) = self.next(&mut messages).await? {
             self.meter.time(|| {
-                take_stops(&mut rows, self.receivers).and_then(|stops| buffer.rows.push_narrow(&rows, &stops))
+                take_stops(&mut rows, self.receivers, self.shape.partitions as u16)
+                    .and_then(|stops| buffer.rows.push_narrow(&rows, &stops))
             })?;
             drop(rows);
             self.flush_if_full(&mut buffer).await?;
@@ -308,10 +334,7 @@ impl Outlet {
     /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
     fn stretch(&self, borrowed: &mut Reservation) -> bool {
         let wanted = borrowed.size() + self.buffer_bytes;
-        self.uses_large_buffers
-            && wanted < STRETCH * self.buffer_bytes
-            && !borrowed.should_yield()
-            && borrowed.try_resize(wanted)
+        wanted < self.stretched_bytes && !borrowed.should_yield() && borrowed.try_resize(wanted)
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
@@ -319,14 +342,11 @@ impl Outlet {
         let everyone = usize::from(self.receivers);
         // What is for everyone goes first, while no stream has ended.
         let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
-        let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
-        let mut next = || self.meter.time(|| messages.next()).transpose();
-        let mut message = next()?;
+        let mut messages = self.meter.time(|| buffer.drain_messages(order, self.shape))?.into_iter().peekable();
         // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
         let mut waiting = Vec::new();
-        while let Some((stop, batch)) = message {
-            message = next()?;
-            let has_more = message.as_ref().is_some_and(|(following, _)| *following == stop);
+        while let Some((stop, batch)) = messages.next() {
+            let has_more = messages.peek().is_some_and(|(following, _)| *following == stop);
             let to = (stop != everyone).then_some(stop);
             let mut send = Box::pin(self.direct().send_narrow(to, batch, is_final && !has_more && to.is_some()));
             match futures::poll!(&mut send) {
