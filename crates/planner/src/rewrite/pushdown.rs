@@ -334,9 +334,9 @@ fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown)
     let rules = pushdown.rules();
     let is_few = limit.is_some_and(|limit| limit.saturating_add(offset) <= FEW_ROWS);
     match input {
-        _ if (limit == Some(0) || is_empty(&input)) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => {
-            empty(input.outputs())
-        }
+        // This is not optional, because PostgreSQL raises none of the input's errors.
+        _ if limit == Some(0) && !writes(&input) => empty(input.outputs()),
+        _ if is_empty(&input) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => empty(input.outputs()),
         Logical::Project { input, exprs } if rules.try_fire(Rule::LimitPushdown) => {
             limited(*input, offset, limit, pushdown).project(exprs)
         }

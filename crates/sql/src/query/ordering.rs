@@ -249,7 +249,7 @@ impl Binder<'_> {
             |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
         match (known_offset, known_limit) {
             (Some(None), Some(None)) => Ok(sorted(plan)),
-            (Some(offset), Some(limit)) if !ordering.with_ties => {
+            (Some(offset), Some(limit)) if !ordering.with_ties || limit == Some(0) => {
                 Ok(Logical::Limit { input: Box::new(sorted(plan)), offset: offset.unwrap_or(0), limit })
             }
             // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
