@@ -67,7 +67,7 @@ pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, in_list, items_of_in, key_of, number_literal, unify,
+    fixed_scale, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

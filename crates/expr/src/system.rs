@@ -54,6 +54,14 @@ pub type Allowed = Vec<(usize, Vec<Value>)>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FunctionId(pub u16);
 
+impl FunctionId {
+    /// Interprets a function that a user has defined. The arguments are its oid, the oid of the type that the call has
+    /// chosen for `anyelement` or NULL, and then its own.
+    pub const ROUTINE: FunctionId = FunctionId(u16::MAX - 1);
+    /// Fails with a SQLSTATE and a message. It stands for a call that failed, in case no row needs that call.
+    pub const FAILURE: FunctionId = FunctionId(u16::MAX - 2);
+}
+
 /// An id is a position in this build's list, so it is never sent. In a plan that came from another process it names no
 /// function, and need not: only the coordinator that made the plan makes the call.
 impl Default for FunctionId {

@@ -76,6 +76,10 @@ impl Handle {
     }
 }
 
+fn timed_out() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
 /// Abandons a statement's work when the statement is cancelled, terminated or timed out.
 #[derive(Clone)]
 pub struct Guard {
@@ -84,8 +88,17 @@ pub struct Guard {
 }
 
 impl Guard {
+    /// For work that does not wait, and so cannot be abandoned from outside.
+    pub fn check(&self) -> Result<()> {
+        match &*self.interruption.borrow() {
+            Some(error) => Err(error.clone()),
+            None if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) => Err(timed_out()),
+            None => Ok(()),
+        }
+    }
+
     pub async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let timed_out = async {
+        let expired = async {
             match self.deadline {
                 Some(deadline) => tokio::time::sleep_until(deadline).await,
                 None => std::future::pending().await,
@@ -95,7 +108,7 @@ impl Guard {
         tokio::select! {
             biased;
             Some(error) = interrupted => Err(error),
-            () = timed_out => Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")),
+            () = expired => Err(timed_out()),
             outcome = work => outcome,
         }
     }

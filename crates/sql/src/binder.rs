@@ -12,7 +12,9 @@ use plan::logical::Logical;
 use crate::ast::MAX_DEPTH;
 use crate::column_names::column_positions;
 use crate::deferred::Deferred;
+use crate::invocation::Invocation;
 use crate::recorder::Recorder;
+use crate::routine::{Calls, calls_made_once};
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level};
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
@@ -41,14 +43,16 @@ pub struct Bound {
     pub dropped_at_commit: Option<ObjectId>,
     /// The table that it loads with COPY FREEZE, which must be new.
     pub frozen: Option<Arc<Table>>,
+    /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
+    pub call: Option<Box<Invocation>>,
 }
 
 pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
-    let bound = Binder::new(environment, parameters).bind(parsed.command())?;
+    let bound = Binder::new(environment, parameters).bind(parsed)?;
     match parameters {
         // Each use of a parameter inferred its type alone. Now they must all agree.
         Parameters::Types(given) if given != bound.parameter_types => {
-            Binder::new(environment, Parameters::Types(&bound.parameter_types)).bind(parsed.command())
+            Binder::new(environment, Parameters::Types(&bound.parameter_types)).bind(parsed)
         }
         _ => Ok(bound),
     }
@@ -74,6 +78,7 @@ pub(crate) struct Binder<'a> {
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
+    pub calls: Calls,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
@@ -97,7 +102,7 @@ pub(crate) struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    fn new(environment: &'a dyn Environment, parameters: Parameters<'a>) -> Self {
+    pub fn new(environment: &'a dyn Environment, parameters: Parameters<'a>) -> Self {
         Self {
             environment,
             catalog: environment.catalog().clone(),
@@ -111,6 +116,7 @@ impl<'a> Binder<'a> {
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
+            calls: Calls::default(),
             recorder: None,
             declared_places: HashMap::new(),
             dropped_at_commit: None,
@@ -133,7 +139,32 @@ impl<'a> Binder<'a> {
         Binder { catalog: self.catalog.clone(), ..Binder::new(self.environment, Parameters::Values(&[])) }
     }
 
-    fn bind(mut self, command: &Command) -> Result<Bound> {
+    /// The same, for text that is only checked.
+    pub fn describing(&self) -> Binder<'a> {
+        Binder { parameters: Parameters::Types(&[]), ..self.for_stored_text() }
+    }
+
+    /// Binds with nothing of the queries around it in scope.
+    pub fn apart<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = (
+            std::mem::take(&mut self.levels),
+            std::mem::take(&mut self.ctes),
+            std::mem::take(&mut self.referenced_levels),
+        );
+        let bound = bind(self);
+        (self.levels, self.ctes, self.referenced_levels) = outer;
+        bound
+    }
+
+    fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
+        let command = parsed.command();
+        if let Some(variables) = &parsed.variables {
+            self.calls.variables = variables.clone();
+        }
+        if self.catalog.routines().next().is_some() {
+            self.calls.made_once = calls_made_once(command);
+            self.calls.results = parsed.results.iter().rev().cloned().collect();
+        }
         let statement = self.command(command)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
@@ -161,6 +192,7 @@ impl<'a> Binder<'a> {
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
+            call: self.calls.pending.map(Box::new),
         })
     }
 
@@ -225,6 +257,16 @@ impl<'a> Binder<'a> {
             }
             Command::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists)?,
             Command::CreateView(create) => self.create_view(create)?,
+            Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
+            Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::CreateRoutine(create) => self.create_routine(create)?,
+            Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,
+            Command::GiveRoutine(name, owner) => self.give_routine(name, owner)?,
+            Command::DropRoutines { names, if_exists, cascade } => {
+                self.drop_named_routines(names, *if_exists, *cascade)?
+            }
+            Command::Call(call) => self.call_procedure(call)?,
+            Command::Do(body) => self.anonymous_block(body)?,
             Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
             Command::Drop { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
@@ -292,7 +334,10 @@ impl<'a> Binder<'a> {
         let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}"));
         let index = u16::try_from(number).ok().and_then(|number| number.checked_sub(1));
         let index = usize::from(index.ok_or_else(missing)?);
+        let variables = self.calls.variables.clone();
         match self.parameters {
+            _ if index < variables.numbered => self.copy_of(variables.value(index, &[])?),
+            _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) => {
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)
             }

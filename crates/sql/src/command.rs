@@ -6,6 +6,9 @@ use std::sync::Arc;
 use model::catalog::{ObjectClass, Privileges};
 use model::{LockMode, SqlError, Type};
 
+use crate::invocation::CallResult;
+use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
+use crate::variables::Variables;
 use crate::{Statement, ast};
 
 /// The dotted parts of a name.
@@ -59,6 +62,22 @@ pub(crate) enum Command {
     },
     CreateTable(CreateTable),
     CreateView(CreateView),
+    CreateMaterializedView(CreateTable),
+    Refresh {
+        name: Name,
+        with_data: bool,
+    },
+    CreateRoutine(Box<CreateRoutine>),
+    AlterRoutine(RoutineName, RoutineAlteration),
+    GiveRoutine(RoutineName, RoleName),
+    DropRoutines {
+        names: Vec<RoutineName>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Call(Box<ast::Call>),
+    /// The body of an anonymous block.
+    Do(Arc<str>),
     DropIndex {
         names: Vec<Name>,
         if_exists: bool,
@@ -92,6 +111,7 @@ pub(crate) enum Command {
 pub(crate) enum ObjectKind {
     Table,
     View,
+    MaterializedView,
     Schema,
 }
 
@@ -100,6 +120,7 @@ impl ObjectKind {
         match self {
             ObjectKind::Table => "table",
             ObjectKind::View => "view",
+            ObjectKind::MaterializedView => "materialized view",
             ObjectKind::Schema => "schema",
         }
     }
@@ -114,6 +135,7 @@ pub(crate) enum Commented {
         table: Name,
     },
     Role(String),
+    Routine(RoutineName),
     Database,
 }
 
@@ -316,21 +338,58 @@ pub(crate) struct Grant {
 pub(crate) enum Granted {
     Relations(Vec<Name>),
     AllRelationsIn(Vec<String>),
+    Routines(Vec<RoutineName>),
+    /// With whether they are procedures, unless both kinds are meant.
+    AllRoutinesIn(Vec<String>, Option<bool>),
     Schemas(Vec<String>),
     Database(String),
 }
 
 /// One statement whose syntax is good. Cheap to clone.
 #[derive(Clone)]
-pub struct Parsed(Arc<Command>);
+pub struct Parsed {
+    command: Arc<Command>,
+    /// Those of the routine that it is a part of.
+    pub(crate) variables: Option<Arc<Variables>>,
+    /// What its calls have given so far, in the order in which binding meets them.
+    pub(crate) results: Vec<CallResult>,
+}
 
 impl Parsed {
     pub(crate) fn new(command: Command) -> Self {
-        Self(Arc::new(command))
+        Self { command: Arc::new(command), variables: None, results: Vec::new() }
     }
 
     pub(crate) fn command(&self) -> &Command {
-        &self.0
+        &self.command
+    }
+
+    pub(crate) fn into_query(self) -> Option<Box<ast::Query>> {
+        if let Command::Query(query) = Arc::into_inner(self.command)? { Some(query) } else { None }
+    }
+
+    #[must_use]
+    pub fn with_variables(&self, variables: Arc<Variables>) -> Self {
+        Self { variables: Some(variables), ..self.clone() }
+    }
+
+    /// Gives the result of the call that its last binding asked for.
+    pub fn add_result(&mut self, result: CallResult) {
+        self.results.push(result);
+    }
+
+    /// Whether it is CALL or DO.
+    pub fn is_call(&self) -> bool {
+        matches!(self.command(), Command::Call(_) | Command::Do(_))
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(self.command(), Command::Query(_))
+    }
+
+    /// Whether it reads or writes rows, and is no definition.
+    pub fn is_query_or_write(&self) -> bool {
+        matches!(self.command(), Command::Query(_) | Command::Write(_))
     }
 
     /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.

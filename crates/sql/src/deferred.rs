@@ -4,6 +4,7 @@ use expr::{Column, Expr};
 use plan::logical::{JoinKind, Logical};
 
 /// How to make a column that an expression already uses.
+#[derive(Clone)]
 pub(crate) enum Deferred {
     Subquery {
         kind: JoinKind,

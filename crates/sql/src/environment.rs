@@ -28,6 +28,14 @@ pub trait Environment {
     fn new_table_partitions(&self) -> u32 {
         1
     }
+    /// Whether it interprets the calls that [`crate::Bound::call`] asks for.
+    fn runs_calls(&self) -> bool {
+        false
+    }
+    /// The setting `check_function_bodies`.
+    fn checks_function_bodies(&self) -> bool {
+        true
+    }
     fn numbering(&self) -> &Numbering;
     /// Random bytes, to hash a password with.
     fn fresh_salt(&self) -> Salt;

@@ -5,7 +5,7 @@
 //! statement can be bound again at a later snapshot.
 //!
 //! The plain modules at the bottom hold the trees (`ast`, `command`, `statement`), and `syntax` parses text into them.
-//! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `stored` and `define`,
+//! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `routine`, `stored` and `define`,
 //! each of which imports only from those before it. They all add methods to one `Binder`, through which they recur
 //! into each other as the grammar does.
 //!
@@ -21,12 +21,15 @@ mod deferred;
 mod define;
 mod environment;
 mod in_memory;
+mod invocation;
 mod keywords;
 mod query;
 mod recorder;
 mod refusal;
 mod relation;
 mod rights;
+mod routine;
+mod routine_command;
 mod scalar;
 mod scope;
 mod set_functions;
@@ -34,12 +37,16 @@ mod statement;
 mod stored;
 mod syntax;
 mod type_name;
+mod variables;
 mod write;
 
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
+pub use invocation::{CallResult, Callee, Invocation};
+pub use routine::{DeclaredType, callee_of, column_types};
+pub use variables::{Content, NameConflict, Variable, Variables};
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 pub use stored::{Printer, ROW_ARRAY_OFFSET, Reader};
 pub use syntax::{parse, parse_type, without_passwords};

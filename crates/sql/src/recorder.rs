@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use expr::{Column, Expr};
-use model::{Type, Value};
+use model::{ObjectId, Type, Value};
 
 use crate::ast;
 use crate::scope::{Field, Source};
@@ -23,6 +23,8 @@ pub(crate) struct Recorder {
     pub usings: HashMap<*const ast::JoinConstraint, Using>,
     /// The names that the OVER clauses of each SELECT use.
     pub used_windows: HashMap<*const ast::Select, Vec<String>>,
+    /// The function that each call means, by the address of its name, and the type to cast each argument to.
+    pub routines: HashMap<*const u8, (ObjectId, Vec<Option<Type>>)>,
     pub constants: HashMap<*const ast::Expr, (Value, Type)>,
     /// The literals that the expression around them may yet give a type.
     pub untyped: Vec<Untyped>,

@@ -139,6 +139,11 @@ impl Binder<'_> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
             Relation::Table(table) => {
+                if table.materialized.as_ref().is_some_and(|it| !it.is_populated) && self.denial.is_none() {
+                    let message = format!("materialized view \"{}\" has not been populated", table.name.name);
+                    let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+                    self.denial = Some(error.hint("Use the REFRESH MATERIALIZED VIEW command."));
+                }
                 let (scan, source) = self.scan(table, alias);
                 (Logical::Scan(scan), source)
             }
@@ -177,15 +182,10 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
         let query = self.stored_query(&view.query)?;
-        let outer = (
-            std::mem::take(&mut self.levels),
-            std::mem::take(&mut self.ctes),
-            std::mem::take(&mut self.referenced_levels),
-        );
         self.views.push(view.clone());
-        let rows = self.unrecorded(|binder| binder.query(&query).and_then(|rows| binder.materialize(rows)));
+        let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
+        let rows = self.apart(|binder| binder.unrecorded(bind));
         self.views.pop();
-        (self.levels, self.ctes, self.referenced_levels) = outer;
         rows
     }
 

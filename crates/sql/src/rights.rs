@@ -43,6 +43,12 @@ impl Binder<'_> {
         if self.denial.is_none() {
             self.denial = self.check(role, relation, any_of).and_then(|()| self.check_not_anothers(relation)).err();
         }
+        // Every statement that changes rows comes by here, except REFRESH.
+        let changed = self.catalog.get(relation).filter(|_| !any_of.contains(Privileges::SELECT));
+        if let Some(view) = changed.filter(|it| it.is_materialized_view() && self.denial.is_none()) {
+            let message = format!("cannot change materialized view \"{}\"", view.name().name);
+            self.denial = Some(SqlError::new(model::SqlState::WRONG_OBJECT_TYPE, message));
+        }
     }
 
     /// A write that looks at its target's values, in WHERE, SET or RETURNING, could learn them.

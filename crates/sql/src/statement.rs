@@ -8,6 +8,7 @@ use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
 
 use crate::Parsed;
+use crate::invocation::Invocation;
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -35,6 +36,8 @@ pub enum Statement {
         tables: Vec<Arc<Table>>,
         changes: Vec<CatalogChange>,
     },
+    /// CALL or DO.
+    Call(Box<Invocation>),
     /// `LOCK TABLE`: taking [`crate::Bound::locks`] is all there is to do.
     Lock,
     Begin {
@@ -110,6 +113,7 @@ pub enum WriteVerb {
     Update,
     Delete,
     CreateTableAs,
+    Refresh,
     CopyIn(Box<CopyIn>),
 }
 

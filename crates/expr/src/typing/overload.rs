@@ -111,24 +111,57 @@ fn is_preferred(ty: Type) -> bool {
 }
 
 /// Keeps the candidates that satisfy the test at the most positions.
-fn keep_best(candidates: &mut Vec<&Overload>, types: &[Type], test: impl Fn(Type, Type) -> bool) {
-    let score = |overload: &Overload| (0..).zip(types).filter(|&(i, &ty)| test(ty, overload.parameter(i))).count();
-    let best = candidates.iter().map(|overload| score(overload)).max();
-    candidates.retain(|overload| Some(score(overload)) == best);
+fn keep_best<C>(
+    candidates: &mut Vec<C>,
+    types: &[Type],
+    parameter: impl Fn(&C, usize) -> Type,
+    test: impl Fn(Type, Type) -> bool,
+) {
+    let score = |candidate: &C| (0..).zip(types).filter(|&(i, &ty)| test(ty, parameter(candidate, i))).count();
+    let best = candidates.iter().map(score).max();
+    candidates.retain(|candidate| Some(score(candidate)) == best);
+}
+
+/// Whether an argument of one type may be passed for a parameter of another. `Unknown` as a parameter takes any.
+pub fn is_passable(ty: Type, parameter: Type) -> bool {
+    parameter == ANY || parameter == family(ty) || required(ty, parameter) == Some(Coercion::Implicit)
+}
+
+/// Of the overloads that can take these arguments, keeps those that PostgreSQL's rules prefer. `parameter` gives an
+/// overload's type for the argument at a position.
+pub fn keep_best_overloads<C>(candidates: &mut Vec<C>, types: &[Type], parameter: impl Fn(&C, usize) -> Type) {
+    keep_best(candidates, types, &parameter, |ty, parameter| ty != Type::Unknown && family(ty) == parameter);
+    keep_best(candidates, types, &parameter, |ty, parameter| {
+        ty != Type::Unknown
+            && (family(ty) == parameter || is_preferred(parameter) && classify(ty).0 == classify(parameter).0)
+    });
+
+    // An unknown is taken for a string if it may be; or else for the preferred type of the one category on offer.
+    for position in (0..types.len()).filter(|&position| types[position] == Type::Unknown) {
+        let offered: Vec<Type> = candidates.iter().map(|candidate| parameter(candidate, position)).collect();
+        let is_one_category = offered.iter().all(|&ty| classify(ty).0 == classify(offered[0]).0);
+        let wanted =
+            offered.iter().find(|&&ty| classify(ty).0 == Category::String || is_one_category && is_preferred(ty));
+        candidates.retain(|candidate| wanted.is_none_or(|&wanted| parameter(candidate, position) == wanted));
+    }
+    let mut known = types.iter().map(|&ty| family(ty)).filter(|&ty| ty != Type::Unknown);
+    if let Some(first) = known.next().filter(|first| candidates.len() > 1 && known.all(|ty| ty == *first)) {
+        let is_alike = |candidate: &C| (0..types.len()).all(|i| is_passable(first, parameter(candidate, i)));
+        if candidates.iter().filter(|candidate| is_alike(candidate)).count() == 1 {
+            candidates.retain(is_alike);
+        }
+    }
 }
 
 fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     if (name, types) == ("age", &[Type::Xid]) {
         return Err(model::SqlError::unsupported("the age of a transaction ID"));
     }
-    let converts = |ty, parameter| {
-        parameter == ANY || parameter == family(ty) || required(ty, parameter) == Some(Coercion::Implicit)
-    };
     let all = |overload: &Overload, test: &dyn Fn(Type, Type) -> bool| {
         (0..).zip(types).all(|(i, &ty)| test(ty, overload.parameter(i)))
     };
     let mut candidates = overloads(name).to_vec();
-    let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &converts);
+    let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &is_passable);
     candidates.retain(fits);
     if candidates.is_empty() && overloads_at(NEWEST, name).iter().any(fits) {
         version::require(NEWEST, signature(name, types))?;
@@ -141,26 +174,7 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     {
         return Ok(overload);
     }
-    keep_best(&mut candidates, types, |ty, parameter| ty != Type::Unknown && family(ty) == parameter);
-    keep_best(&mut candidates, types, |ty, parameter| {
-        ty != Type::Unknown
-            && (family(ty) == parameter || is_preferred(parameter) && classify(ty).0 == classify(parameter).0)
-    });
-
-    // An unknown is taken for a string if it may be; or else for the preferred type of the one category on offer.
-    for position in (0..types.len()).filter(|&position| types[position] == Type::Unknown) {
-        let offered: Vec<Type> = candidates.iter().map(|overload| overload.parameter(position)).collect();
-        let is_one_category = offered.iter().all(|&ty| classify(ty).0 == classify(offered[0]).0);
-        let wanted =
-            offered.iter().find(|&&ty| classify(ty).0 == Category::String || is_one_category && is_preferred(ty));
-        candidates.retain(|overload| wanted.is_none_or(|&wanted| overload.parameter(position) == wanted));
-    }
-    if candidates.len() > 1 && !known.is_empty() && known.iter().all(|&ty| ty == known[0]) {
-        let alike = candidates.iter().filter(|overload| all(overload, &|_, parameter| converts(known[0], parameter)));
-        if let [overload] = alike.collect::<Vec<_>>()[..] {
-            return Ok(overload);
-        }
-    }
+    keep_best_overloads(&mut candidates, types, |overload, position| overload.parameter(position));
     match candidates[..] {
         [overload] => Ok(overload),
         [] if is_known_but_absent(name, types) => {

@@ -26,11 +26,12 @@ bitflags::bitflags! {
         const CREATE = 1 << 8;
         const TEMPORARY = 1 << 9;
         const CONNECT = 1 << 10;
+        const EXECUTE = 1 << 11;
     }
 }
 
 /// How PostgreSQL abbreviates each privilege.
-const LETTERS: &str = "arwdDxtUCTc";
+const LETTERS: &str = "arwdDxtUCTcX";
 
 impl Privileges {
     /// The privilege that a word of SQL names.
@@ -54,6 +55,7 @@ pub enum ObjectClass {
     Database,
     Schema,
     Relation,
+    Routine,
 }
 
 impl ObjectClass {
@@ -62,6 +64,7 @@ impl ObjectClass {
             ObjectClass::Database => "database",
             ObjectClass::Schema => "schema",
             ObjectClass::Relation => "relation",
+            ObjectClass::Routine => "function",
         }
     }
 
@@ -71,7 +74,8 @@ impl ObjectClass {
         match self {
             ObjectClass::Database => of_database,
             ObjectClass::Schema => Privileges::USAGE | Privileges::CREATE,
-            ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE,
+            ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE - Privileges::EXECUTE,
+            ObjectClass::Routine => Privileges::EXECUTE,
         }
     }
 }
@@ -86,6 +90,9 @@ impl Grants {
         let mut grants = Self::default();
         if class == ObjectClass::Database {
             grants.grant(RoleId::PUBLIC, Privileges::TEMPORARY | Privileges::CONNECT);
+        }
+        if class == ObjectClass::Routine {
+            grants.grant(RoleId::PUBLIC, Privileges::EXECUTE);
         }
         grants.grant(owner, class.privileges());
         grants

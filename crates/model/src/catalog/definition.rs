@@ -49,6 +49,8 @@ pub enum Term {
     Column(Option<RangeIndex>, ColumnNumber),
     /// A literal as the session that wrote it read it. A `regclass` is its oid.
     Constant(Value, Type),
+    /// The present name of a function that a user has defined.
+    Routine(ObjectId),
 }
 
 impl Definition {
@@ -62,6 +64,10 @@ impl Definition {
             Term::Constant(Value::Int(oid), Type::Reg(Registry::Namespace)) => Some(ObjectId(*oid as u32)),
             _ => None,
         })
+    }
+
+    pub fn routines(&self) -> impl Iterator<Item = ObjectId> {
+        self.terms.iter().filter_map(|term| if let Term::Routine(id) = term { Some(*id) } else { None })
     }
 
     pub fn entry(&self, index: RangeIndex) -> Option<&RangeEntry> {

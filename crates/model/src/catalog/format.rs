@@ -10,8 +10,9 @@ use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::numbering::Newest;
 use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
+use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 use crate::catalog::{
-    Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
+    Materialized,    Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
@@ -19,7 +20,7 @@ use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
-    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation }
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 90 => Routine }
     newtype Grants(Vec<(RoleId, Privileges)>)
     struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
 
@@ -59,6 +60,7 @@ crate::formats! {
         6 => Qualifier(0 => range_index: RangeIndex),
         7 => Column(0 => range_index: Option<RangeIndex>, 1 => column_number: ColumnNumber),
         8 => Constant(0 => value: Value, 1 => ty: Type),
+        #[since(V2)] 90 => Routine(0 => object_id: ObjectId),
     }
 
     struct Table {
@@ -72,7 +74,10 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
+        #[since(V2)] 20 => materialized: Option<Materialized>,
     }
+
+    struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
 
     struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber>, 3 => is_clustered: bool }
 
@@ -116,7 +121,39 @@ crate::formats! {
         8 => ReplaceDefaultGrants { 0 => scope: DefaultScope, 1 => old: Grants, 2 => new: Grants },
         9 => DropRole(0 => role_id: RoleId),
         10 => Comment(0 => subject: Subject, 1 => value: Option<Arc<str>>),
+        #[since(V2)] 90 => CreateRoutine(0 => routine: Arc<Routine>, 1 => access: Access),
+        #[since(V2)] 91 => ReplaceRoutine { 0 => old: Arc<Routine>, 1 => new: Arc<Routine> },
+        #[since(V2)] 92 => DropRoutine(0 => object_id: ObjectId),
     }
+
+    struct Routine {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => parameters: Vec<Parameter>,
+        3 => returns: Returns,
+        4 => returns_set: bool,
+        5 => is_procedure: bool,
+        6 => language: Language,
+        7 => body: Arc<str>,
+        8 => volatility: Volatility,
+        9 => is_strict: bool,
+        10 => is_security_definer: bool,
+        11 => settings: Vec<(String, String)>,
+    }
+
+    struct Parameter {
+        0 => name: String,
+        1 => ty: SignatureType,
+        2 => mode: ParameterMode,
+        3 => is_optional: bool,
+        4 => default: Option<Definition>,
+    }
+
+    enum ParameterMode { 0 => In, 1 => Out, 2 => InOut, 3 => Table }
+    enum SignatureType { 0 => Exact(0 => ty: Type), 1 => AnyElement, 2 => AnyArray }
+    enum Returns { 0 => Value(0 => ty: SignatureType), 1 => Outputs, 2 => Row(0 => object_id: ObjectId) }
+    enum Language { 0 => Sql, 1 => PlPgSql }
+    enum Volatility { 0 => Immutable, 1 => Stable, 2 => Volatile }
 
     struct Catalog {
         0 => schemas: OrdMap<String, ObjectId>,
@@ -127,6 +164,8 @@ crate::formats! {
         5 => defaults: OrdMap<DefaultScope, Grants>,
         6 => comments: OrdMap<Subject, Arc<str>>,
         7 => newest: Newest,
+        #[since(V2)] 20 => routines: OrdMap<ObjectId, Arc<Routine>>,
+        #[since(V2)] 21 => routine_names: OrdMap<String, Vec<ObjectId>>,
     }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }
@@ -161,7 +200,7 @@ crate::formats! {
     enum RangeBound { 0 => MinValue, 1 => Value(0 => value: Value), 2 => MaxValue }
 }
 
-/// Privileges are bits. The sample has them all, so its bytes change when one is added.
+/// Privileges are bits. The sample has all those of release 0.1. EXECUTE occurs only with a class that is marked as newer.
 impl Format for Privileges {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
         self.bits().encode(encoder)
@@ -172,7 +211,7 @@ impl Format for Privileges {
     }
 
     fn sample(_: &mut Sampler) -> Self {
-        Privileges::all()
+        Privileges::all() - Privileges::EXECUTE
     }
 }
 

@@ -13,6 +13,7 @@ mod format;
 mod numbering;
 mod partitions;
 mod roles;
+mod routines;
 
 use std::sync::Arc;
 
@@ -22,10 +23,12 @@ pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
+pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 
 use imbl::OrdMap;
 
 use self::numbering::Newest;
+use self::routines::routine_changed_meanwhile;
 use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -52,6 +55,15 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    /// Set if it is a materialized view, whose rows only REFRESH writes.
+    pub materialized: Option<Materialized>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Materialized {
+    pub query: Definition,
+    /// False after WITH NO DATA, and then it cannot be read.
+    pub is_populated: bool,
 }
 
 impl Table {
@@ -202,20 +214,39 @@ impl Relation {
     }
 
     pub fn noun(&self) -> &'static str {
-        if self.as_table().is_some() { "table" } else { "view" }
+        match self {
+            Relation::Table(_) if self.is_materialized_view() => "materialized view",
+            Relation::Table(_) => "table",
+            Relation::View(_) => "view",
+        }
+    }
+
+    pub fn is_materialized_view(&self) -> bool {
+        self.as_table().is_some_and(|table| table.materialized.is_some())
+    }
+
+    /// The query of a view or a materialized view.
+    pub fn query(&self) -> Option<&Definition> {
+        match self {
+            Relation::Table(table) => table.materialized.as_ref().map(|materialized| &materialized.query),
+            Relation::View(view) => Some(&view.query),
+        }
+    }
+
+    /// Its query, defaults and checks.
+    fn definitions(&self) -> impl Iterator<Item = &Definition> {
+        let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
+        let checks = self.checks().iter().map(|check| &check.condition);
+        self.query().into_iter().chain(defaults).chain(checks)
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
     pub fn named_schemas(&self) -> impl Iterator<Item = ObjectId> {
-        let query = if let Relation::View(view) = self { Some(&view.query) } else { None };
-        let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
-        let checks = self.checks().iter().map(|check| &check.condition);
-        query.into_iter().chain(defaults).chain(checks).flat_map(Definition::schemas)
+        self.definitions().flat_map(Definition::schemas)
     }
 
     fn references(&self) -> impl Iterator<Item = ObjectId> {
-        let query = if let Relation::View(view) = self { Some(&view.query) } else { None };
-        query.into_iter().flat_map(Definition::relations)
+        self.query().into_iter().flat_map(Definition::relations)
     }
 }
 
@@ -254,6 +285,12 @@ pub enum CatalogChange {
     },
     DropRole(RoleId),
     Comment(Subject, Option<Arc<str>>),
+    CreateRoutine(Arc<Routine>, Access),
+    ReplaceRoutine {
+        old: Arc<Routine>,
+        new: Arc<Routine>,
+    },
+    DropRoutine(ObjectId),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -267,6 +304,9 @@ pub struct Catalog {
     defaults: OrdMap<DefaultScope, Grants>,
     comments: OrdMap<Subject, Arc<str>>,
     newest: Newest,
+    routines: OrdMap<ObjectId, Arc<Routine>>,
+    /// Names without their schemas.
+    routine_names: OrdMap<String, Vec<ObjectId>>,
 }
 
 impl Default for Catalog {
@@ -285,6 +325,8 @@ impl Default for Catalog {
             defaults: OrdMap::new(),
             comments: OrdMap::new(),
             newest: Newest::default(),
+            routines: OrdMap::new(),
+            routine_names: OrdMap::new(),
         }
     }
 }
@@ -359,6 +401,7 @@ impl Catalog {
         match (self.get(object), self.schemas().find(|(_, id)| *id == object)) {
             (Some(relation), _) => format!("{} {}", relation.noun(), relation.name().name),
             (_, Some((name, _))) => format!("schema {name}"),
+            _ if let Some(routine) = self.routine(object) => format!("{} {}", routine.noun(), routine.name.name),
             _ => "the database".to_owned(),
         }
     }
@@ -396,7 +439,8 @@ impl Catalog {
                 self.forget_orphaned_comments(id);
                 self.defaults =
                     self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
-                let member = self.relations().find(|relation| relation.name().schema == *name);
+                let routines = self.routines().map(|routine| &routine.name);
+                let member = self.relations().map(Relation::name).chain(routines).find(|it| it.schema == *name);
                 member.map_or(Ok(()), |member| Err(still_needed(&format!("schema {name}"), member)))
             }
             CatalogChange::Create(relation, access) => {
@@ -412,7 +456,7 @@ impl Catalog {
                 let dropped = self.remove(*id)?;
                 self.access.remove(id);
                 self.forget_orphaned_comments(*id);
-                let dependent = self.dependents(*id).next();
+                let dependent = self.dependents(*id).next().map(Relation::name);
                 let noun = dropped.noun();
                 dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
             }
@@ -429,6 +473,14 @@ impl Catalog {
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
+            CatalogChange::CreateRoutine(routine, access) => {
+                self.insert_routine(routine).and(self.set_access(routine.id, access))
+            }
+            CatalogChange::ReplaceRoutine { old, new } if self.remove_routine(old.id)? == *old => {
+                self.insert_routine(new)
+            }
+            CatalogChange::ReplaceRoutine { .. } => Err(routine_changed_meanwhile()),
+            CatalogChange::DropRoutine(id) => self.drop_routine(*id),
         }
     }
 
@@ -485,6 +537,9 @@ impl Catalog {
         if relation.references().any(|id| self.get(id).is_none()) {
             return Err(changed_meanwhile());
         }
+        if relation.called_routines().any(|id| self.routine(id).is_none()) {
+            return Err(routine_changed_meanwhile());
+        }
         relation.as_table().map_or(Ok(()), |table| table.validate())?;
         self.relations.insert(relation.id(), relation.clone());
         Ok(())
@@ -513,9 +568,9 @@ fn access_changed_meanwhile() -> SqlError {
         .hint("Run the transaction again.")
 }
 
-fn still_needed(object: &str, by: &Relation) -> SqlError {
+fn still_needed(object: &str, by: &QualifiedName) -> SqlError {
     let message = format!("cannot drop {object} because other objects depend on it");
     SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-        .detail(format!("{} depends on {object}", by.name().name))
+        .detail(format!("{} depends on {object}", by.name))
         .hint("Use DROP ... CASCADE to drop the dependent objects too.")
 }

@@ -32,6 +32,7 @@ impl Newest {
                 let parts = new.checks().iter().map(|check| check.id).chain(new.indexes().iter().map(|index| index.id));
                 self.object = parts.fold(self.object.max(new.id()), Ord::max);
             }
+            CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
             _ => {}
         }

@@ -470,6 +470,7 @@ mod tests {
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
+            materialized: None,
         }))
     }
 

@@ -20,6 +20,11 @@ fn column_exists(table: &Table, name: &str) -> SqlError {
     )
 }
 
+fn keeps_the_columns(action: &Alteration) -> bool {
+    use Alteration::{ClusterOn, Owner, Rename, RenameColumn, SetSchema};
+    matches!(action, Rename(_) | SetSchema(_) | Owner(_) | RenameColumn { .. } | ClusterOn(_))
+}
+
 impl Binder<'_> {
     pub fn alter(
         &mut self,
@@ -28,14 +33,23 @@ impl Binder<'_> {
         if_exists: bool,
         actions: &[Alteration],
     ) -> Result<Statement> {
-        let tag = if kind == ObjectKind::View { "ALTER VIEW" } else { "ALTER TABLE" };
+        let tag = match kind {
+            ObjectKind::View => "ALTER VIEW",
+            ObjectKind::MaterializedView => "ALTER MATERIALIZED VIEW",
+            _ => "ALTER TABLE",
+        };
         let Some(old) = self.find_relation(name)? else {
             self.skip_or_fail(if_exists, no_such_relation(name))?;
             return Ok(self.defined(tag));
         };
         self.require_owner(old.id())?;
+        if kind != ObjectKind::Table && kind.noun() != old.noun() {
+            return Err(wrong_kind(old.name(), kind.noun()));
+        }
+        if old.is_materialized_view() && !actions.iter().all(keeps_the_columns) {
+            return Err(wrong_kind(old.name(), "table"));
+        }
         let new = match &old {
-            Relation::Table(table) if kind == ObjectKind::View => return Err(wrong_kind(&table.name, "view")),
             Relation::Table(table) => {
                 let mut table = Table::clone(table);
                 actions.iter().try_for_each(|action| self.alter_table(&mut table, action))?;
@@ -142,21 +156,18 @@ impl Binder<'_> {
         let number = table.columns[position].number;
         refuse(table.columns.len() == 1, "a table without columns")?;
 
-        let user = |dependent: &Relation| match dependent {
-            Relation::View(view) if view.query.reads_column(table.id, number) => Some(view.clone()),
-            _ => None,
-        };
-        let users: Vec<_> = self.catalog.dependents(table.id).filter_map(user).collect();
+        let is_user = |view: &&Relation| view.query().is_some_and(|query| query.reads_column(table.id, number));
+        let users: Vec<_> = self.catalog.dependents(table.id).filter(is_user).cloned().collect();
         if let (Some(view), false) = (users.first(), cascade) {
             let column = format!("column {name} of table {}", table.name.name);
             return Err(SqlError::new(
                 SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
                 format!("cannot drop {column} because other objects depend on it"),
             )
-            .detail(format!("view {} depends on {column}", view.name.name))
+            .detail(format!("{} {} depends on {column}", view.noun(), view.name().name))
             .hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
-        self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
+        self.drop_relations(users.iter().map(Relation::id).collect(), true)?;
 
         table.checks.retain(|check| !check.condition.checks_column(number));
         table.indexes.retain(|index| !index.columns.contains(&number));

@@ -37,6 +37,7 @@ impl Binder<'_> {
         };
         Ok(match commented {
             Commented::Database => Subject::Object(DATABASE, Part::Whole),
+            Commented::Routine(name) => Subject::Object(self.find_routine(name)?.id, Part::Whole),
             Commented::Role(name) => Subject::Role(self.catalog.roles().named(name)?.id),
             Commented::Object(ObjectKind::Schema, name) => {
                 Subject::Object(self.catalog.schema_id(&name[0]).ok_or_else(|| no_such_schema(&name[0]))?, Part::Whole)

@@ -20,6 +20,7 @@ impl Binder<'_> {
         cascade: bool,
     ) -> Result<Statement> {
         let mut relations = Vec::new();
+        let mut routines = HashSet::new();
         let mut schemas = Vec::new();
         for name in names {
             let spelling = name.join(".");
@@ -29,10 +30,13 @@ impl Binder<'_> {
                     let members =
                         self.catalog.relations().filter(|relation| cascade && relation.name().schema == spelling);
                     relations.extend(members.map(|relation| relation.id()));
+                    let members = self.catalog.routines().filter(|routine| cascade && routine.name.schema == spelling);
+                    routines.extend(members.map(|routine| routine.id));
                     schemas.push(spelling);
                 }
-                ObjectKind::Table | ObjectKind::View if let Some(relation) = self.find_relation(name)? => {
-                    if relation.as_table().is_some() != (kind == ObjectKind::Table) {
+                ObjectKind::Table | ObjectKind::View | ObjectKind::MaterializedView
+ if let Some(relation) = self.find_relation(name)? => {
+                    if relation.noun() != kind.noun() {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
                     self.require_may_drop(&relation)?;
@@ -55,11 +59,13 @@ impl Binder<'_> {
             }
         }
         self.drop_relations(relations, cascade)?;
+        self.drop_routines(&routines, cascade)?;
         schemas.dedup();
         self.drop_schemas(schemas, cascade)?;
         Ok(self.defined(match kind {
             ObjectKind::Table => "DROP TABLE",
             ObjectKind::View => "DROP VIEW",
+            ObjectKind::MaterializedView => "DROP MATERIALIZED VIEW",
             ObjectKind::Schema => "DROP SCHEMA",
         }))
     }
@@ -71,7 +77,7 @@ impl Binder<'_> {
             return Ok(());
         }
         names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
-        let depends = |relation: &&Relation| matches!(relation, Relation::View(view) if view.query.schemas().any(|id| dropped.contains(&id)));
+        let depends = |relation: &&Relation| relation.query().is_some_and(|query| query.schemas().any(|id| dropped.contains(&id)));
         let views: Vec<_> = self.catalog.relations().filter(depends).cloned().collect();
         for view in &views {
             self.cascade_to(&format!("view {}", view.name().name), cascade)?;
@@ -80,7 +86,7 @@ impl Binder<'_> {
         self.drop_expressions_naming(&dropped, cascade)
     }
 
-    fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
+    pub(super) fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
         if !cascade {
             let message = "cannot drop desired object(s) because other objects depend on them";
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
@@ -101,7 +107,7 @@ impl Binder<'_> {
                     if !named.contains(&view.id()) {
                         self.notice(
                             SqlState::SUCCESSFUL_COMPLETION,
-                            format!("drop cascades to view {}", view.name().name),
+                            format!("drop cascades to {} {}", view.noun(), view.name().name),
                         );
                     }
                     // Two transactions, each replacing one view, can commit a cycle between them.
@@ -122,13 +128,14 @@ impl Binder<'_> {
                 }
             }
         }
+        self.drop_routines_returning(&dropped, cascade)?;
         self.drop_expressions_naming(&dropped, cascade)
     }
 
-    /// A default or a check depends on a relation or schema that it names as a `regclass` or `regnamespace`.
-    fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
+    /// A default or a check depends on a function that it calls, and on a relation or schema that it names as a `regclass` or `regnamespace`.
+    pub(super) fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
         let depends = |definition: &Definition| {
-            definition.relations().chain(definition.schemas()).any(|id| dropped.contains(&id))
+            definition.relations().chain(definition.schemas()).chain(definition.routines()).any(|id| dropped.contains(&id))
         };
         let has_dependents = |table: &&Arc<Table>| {
             let defaults = table.columns.iter().flat_map(|column| &column.default);

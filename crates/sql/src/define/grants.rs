@@ -81,6 +81,14 @@ impl Binder<'_> {
                 let members = self.catalog.relations().filter(|relation| schemas.contains(&relation.name().schema));
                 Ok(members.map(|relation| relation.id()).collect())
             }
+            Granted::Routines(names) => names.iter().map(|name| Ok(self.find_routine(name)?.id)).collect(),
+            Granted::AllRoutinesIn(schemas, is_procedure) => {
+                schemas.iter().try_for_each(|schema| self.require(self.schema(schema)?, Privileges::USAGE))?;
+                let members = self.catalog.routines().filter(|routine| {
+                    schemas.contains(&routine.name.schema) && is_procedure.is_none_or(|is| is == routine.is_procedure)
+                });
+                Ok(members.map(|routine| routine.id).collect())
+            }
             Granted::Schemas(names) => names.iter().map(|name| self.schema(name)).collect(),
             Granted::Database(name) if *name == self.current_database() => Ok(vec![DATABASE]),
             Granted::Database(name) => {

@@ -8,9 +8,11 @@ mod comment;
 mod drop;
 mod grants;
 mod index;
+mod materialized;
 mod ownership;
 mod reject_log;
 mod roles;
+mod routine;
 mod table;
 mod view;
 

@@ -100,13 +100,24 @@ impl Binder<'_> {
         let columns: Vec<_> = fields.iter().map(column).collect();
         let table = Table { is_unlogged, ..self.table_from_elements(name, &columns)? };
         let table = self.create(table, distribution, Distribution::Random)?;
+        self.store_all(plan, &fields, table, WriteVerb::CreateTableAs)
+    }
+
+    /// Stores rows that have a field for each column of the table.
+    pub(super) fn store_all(
+        &mut self,
+        plan: plan::logical::Logical,
+        fields: &[Field],
+        table: Arc<Table>,
+        verb: WriteVerb,
+    ) -> Result<Statement> {
         let value = |(field, column): (&Field, &TableColumn)| {
             expr::coerce(field.column.into(), column.ty, expr::Coercion::Assignment)
         };
         let values = fields.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
         let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
-        self.finish_write(WriteVerb::CreateTableAs, table, count, false)
+        self.finish_write(verb, table, count, false)
     }
 
     /// The type of a table's or view's column that is made from a query's, and its digits of a second. PostgreSQL limits
@@ -132,6 +143,7 @@ impl Binder<'_> {
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
+            materialized: None,
         };
         let mut checks = Vec::new();
         for element in elements {
@@ -264,14 +276,20 @@ impl Binder<'_> {
         }));
     }
 
+    /// The same table with new storages.
+    pub(super) fn emptied(&self, table: &Table) -> Table {
+        let mut new = table.clone();
+        for partition in &mut new.partitioning.partitions {
+            partition.storage = StorageId(self.environment.fresh_id());
+        }
+        new
+    }
+
     pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {
         for name in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
-            let mut new = Table::clone(&old);
-            for partition in &mut new.partitioning.partitions {
-                partition.storage = StorageId(self.environment.fresh_id());
-            }
+            let new = self.emptied(&old);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))

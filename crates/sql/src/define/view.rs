@@ -74,8 +74,8 @@ impl Binder<'_> {
         let mut pending: Vec<_> = view.query.relations().collect();
         let mut seen = HashSet::new();
         while let Some(id) = pending.pop() {
-            if let (true, Some(Relation::View(other))) = (seen.insert(id), self.catalog.get(id)) {
-                pending.extend(other.query.relations());
+            if let (true, Some(query)) = (seen.insert(id), self.catalog.get(id).and_then(Relation::query)) {
+                pending.extend(query.relations());
             }
         }
         seen.contains(&view.id)

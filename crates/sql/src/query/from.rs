@@ -90,6 +90,11 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
+        if !returns_set(name)
+            && let Some(read) = self.user_table_function(name, args, with_ordinality, alias)?
+        {
+            return Ok(read);
+        }
         let args = self.in_clause(Clause::From, |binder| binder.scalars(args))?;
         let (plan, columns, ordinality) = if returns_set(name) {
             let sets = self.sets(name, args)?;

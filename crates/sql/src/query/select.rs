@@ -112,6 +112,9 @@ impl Binder<'_> {
     }
 
     fn wildcard(&mut self, star: &ast::Expr, qualifier: &[String]) -> Result<Vec<(String, Expr)>> {
+        if let Some(fields) = self.record_fields(qualifier)? {
+            return Ok(fields);
+        }
         let fields: Vec<_> = match qualifier {
             [] if self.level().sources.is_empty() => {
                 return Err(syntax_error("SELECT * with no tables specified is not valid"));

@@ -64,6 +64,7 @@ impl Binder<'_> {
             ) if let Ok(digits) = digits.parse::<u8>() => {
                 round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
+            _ if let Some(value) = self.user_function(name, &call.args)? => Ok(value),
             _ => {
                 let args = self.scalars(&call.args)?;
                 self.scalar_function(name, args)

@@ -138,10 +138,7 @@ impl Binder<'_> {
             Node::Column(_) if self.is_in_default() => {
                 Err(SqlError::unsupported("a column reference in a DEFAULT expression"))
             }
-            Node::Column(name) => {
-                let (name, qualifier) = name.split_last().expect("a name has a part");
-                self.column(qualifier, name).map(Expr::Column)
-            }
+            Node::Column(name) => self.column_or_variable(name),
             Node::Star(_) => Err(SqlError::unsupported("a reference to a whole row")),
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),

@@ -22,7 +22,7 @@ impl Binder<'_> {
         Ok((plan, columns_of(&fields)))
     }
 
-    pub(super) fn check_subquery_is_allowed(&mut self) -> Result<()> {
+    pub fn check_subquery_is_allowed(&mut self) -> Result<()> {
         if let clause @ (Clause::Check | Clause::Default | Clause::Argument) = self.level().clause {
             return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
         }

@@ -305,6 +305,10 @@ impl Writer {
 
     /// A call that has nothing but arguments. SQL spells some functions as keywords.
     pub fn function(&mut self, name: &str, args: &[Expr]) -> Result<()> {
+        if let Some((routine, casts)) = self.recorded.routines.get(&name.as_ptr()).cloned() {
+            self.term(Term::Routine(routine));
+            return self.between("(", ")", |w| w.list(args.iter().zip(casts), ", ", |w, (arg, ty)| w.argument(arg, ty)));
+        }
         match (name, args) {
             ("current_date" | "current_timestamp" | "localtime" | "localtimestamp", [])
             | ("current_role" | "current_user" | "user" | "session_user" | "current_catalog" | "current_schema", []) => {
@@ -320,6 +324,19 @@ impl Writer {
             _ => self.function_name(name),
         }
         self.between("(", ")", |w| w.exprs(args))
+    }
+
+    /// The cast keeps a call from finding an overload that is defined later.
+    fn argument(&mut self, argument: &Expr, cast: Option<Type>) -> Result<()> {
+        match (argument, cast) {
+            (Expr::NamedArgument(name, value), _) => {
+                self.term(Term::Name(name.clone()));
+                self.sql(" => ");
+                self.argument(value, cast)
+            }
+            (_, Some(ty)) => self.between("(", &format!(")::{}", spell_type(ty)?), |w| w.expr(argument)),
+            (_, None) => self.expr(argument),
+        }
     }
 
     fn function_name(&mut self, name: &str) {

@@ -10,7 +10,7 @@ use super::expression::{quote_text, spell_type};
 
 /// The session that will read the text.
 pub trait Reader {
-    /// Whether a relation's name finds it without its schema.
+    /// Whether the name of a relation or a function finds it without its schema.
     fn is_on_search_path(&self, relation: ObjectId) -> bool;
     /// Without a name, a `regclass` or one of its kin is printed as its number.
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String>;
@@ -96,6 +96,13 @@ impl Printer<'_> {
                     let column = columns.iter().find(|column| column.number == *number).ok_or_else(dangling)?;
                     sql += &quote_identifier(&column.name);
                     last_column = Some(&column.name);
+                }
+                Term::Routine(id) => {
+                    let name = &self.catalog.routine(*id).ok_or_else(dangling)?.name;
+                    if !self.reader.is_on_search_path(*id) {
+                        sql += &format!("{}.", quote_identifier(&name.schema));
+                    }
+                    sql += &quote_identifier(&name.name);
                 }
                 Term::Constant(Value::Int(oid), Type::Reg(registry)) => {
                     sql += &self.object(*registry, ObjectId(*oid as u32));

@@ -42,7 +42,7 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
 fn is_stored_by_oid(registry: Registry) -> bool {
     match registry {
         Registry::Class | Registry::Type | Registry::Role | Registry::Namespace => true,
-        // Every function is built in. Its name is kept, since a later release may give it another oid.
+        // A function's name is kept, since a later release may give a built-in one another oid.
         Registry::Proc | Registry::Procedure => false,
     }
 }

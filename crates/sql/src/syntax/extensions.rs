@@ -17,6 +17,7 @@ enum Kind {
     AlterTable,
     Copy,
     Role,
+    Routine,
     /// Any other CREATE, ALTER or DROP.
     Definition,
 }
@@ -56,6 +57,16 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     (Kind::Copy, Place::Top, "segment reject", reject_clause),
     (Kind::Role, Place::Top, "resource queue", refuse),
     (Kind::Role, Place::Top, "resource group", refuse),
+    // These only describe a function, or say to run it where Ledgerline would anyway.
+    (Kind::Routine, Place::Top, "no sql", skip),
+    (Kind::Routine, Place::Top, "contains sql", skip),
+    (Kind::Routine, Place::Top, "reads sql data", skip),
+    (Kind::Routine, Place::Top, "modifies sql data", skip),
+    (Kind::Routine, Place::Top, "execute on any", skip),
+    (Kind::Routine, Place::Top, "execute on master", skip),
+    (Kind::Routine, Place::Top, "execute on coordinator", skip),
+    (Kind::Routine, Place::Top, "execute on initplan", skip),
+    (Kind::Routine, Place::Top, "execute on all segments", refuse),
     (Kind::Definition, Place::Noun, "external", refuse),
     (Kind::Definition, Place::Noun, "readable external", refuse),
     (Kind::Definition, Place::Noun, "writable external", refuse),
@@ -111,14 +122,15 @@ pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
 /// The kind of a statement that may have extensions, and the position of its verb.
 fn kind_of(text: &Text) -> Option<(Kind, usize)> {
     use TokenKind::{Alter, Copy, Create, Drop, Explain, Global, GroupP, Local, Role, Table, Temp, Temporary};
-    use TokenKind::{Unlogged, User};
+    use TokenKind::{Function, Materialized, Or, Procedure, Replace, Unlogged, User};
     let start = if text.tokens.first()?.kind == Explain { text.find(0, "create")? } else { 0 };
     let mut words = text.tokens[start..].iter().map(|token| token.kind);
     let verb = words.next()?;
-    let noun = words.find(|word| !matches!(word, Global | Local | Temp | Temporary | Unlogged))?;
+    let noun = words.find(|word| !matches!(word, Global | Local | Temp | Temporary | Unlogged | Or | Replace))?;
     let kind = match (verb, noun) {
         (Copy, _) => Kind::Copy,
-        (Create, Table) => Kind::CreateTable,
+        (Create, Table | Materialized) => Kind::CreateTable,
+        (Create | Alter, Function | Procedure) => Kind::Routine,
         (Alter, Table) => Kind::AlterTable,
         (Create | Alter, Role | User | GroupP) => Kind::Role,
         (Create | Alter | Drop, _) => Kind::Definition,
@@ -129,6 +141,10 @@ fn kind_of(text: &Text) -> Option<(Kind, usize)> {
 
 fn refuse(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
     Err(SqlError::unsupported(reader.first_words.trim_end_matches(" (").to_uppercase()))
+}
+
+fn skip(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
+    reader.expect(reader.first_words)
 }
 
 fn distribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {

@@ -71,6 +71,10 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
 
 /// Parses the name of a type that was given as a string.
 pub fn parse_type(text: &str) -> Result<model::Type> {
+    parse_named_type(text).map(|named| named.ty)
+}
+
+pub(crate) fn parse_named_type(text: &str) -> Result<crate::type_name::NamedType> {
     const LONGEST: usize = 256;
     let invalid = || syntax_error(format!("invalid type name \"{text}\""));
     if text.len() > LONGEST {
@@ -81,7 +85,7 @@ pub fn parse_type(text: &str) -> Result<model::Type> {
         return Err(invalid());
     }
     match parse_expr(&format!("CAST(NULL AS {text}\n)"))? {
-        ast::Expr::Cast(_, name) => Ok(crate::type_name::resolve(&name)?.ty),
+        ast::Expr::Cast(_, name) => crate::type_name::resolve(&name),
         _ => Err(invalid()),
     }
 }

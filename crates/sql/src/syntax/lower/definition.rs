@@ -5,6 +5,8 @@ use model::{Result, SqlError};
 
 use super::expression::type_name;
 use super::roles::role_name;
+use super::routines::{is_routine, routine_name};
+use crate::routine_command::RoutineAlteration;
 use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
 use crate::ast::Query;
 use crate::command::{
@@ -20,6 +22,7 @@ impl Lowering<'_> {
         match kind {
             ObjectType::ObjectTable => Ok(ObjectKind::Table),
             ObjectType::ObjectView => Ok(ObjectKind::View),
+            ObjectType::ObjectMatview => Ok(ObjectKind::MaterializedView),
             ObjectType::ObjectSchema => Ok(ObjectKind::Schema),
             _ => Err(self.unsupported_statement()),
         }
@@ -29,6 +32,13 @@ impl Lowering<'_> {
         let names = || drop.objects.iter().map(|name| strings(items(name))).collect::<Result<_>>();
         if drop.remove_type() == ObjectType::ObjectIndex {
             return Ok(Command::DropIndex { names: names()?, if_exists: drop.missing_ok });
+        }
+        if is_routine(drop.remove_type()) {
+            return Ok(Command::DropRoutines {
+                names: drop.objects.iter().map(|name| routine_name(drop.remove_type(), name)).collect::<Result<_>>()?,
+                if_exists: drop.missing_ok,
+                cascade: drop.behavior() == raw::DropBehavior::DropCascade,
+            });
         }
         Ok(Command::Drop {
             kind: self.object_kind(drop.remove_type())?,
@@ -72,7 +82,12 @@ impl Lowering<'_> {
         let query = required(&create.query)?;
         refuse(matches!(kind(query)?, Kind::ExecuteStmt(_)), "CREATE TABLE AS EXECUTE")?;
         let query = self.query(query)?;
-        self.table_from_query(required(&create.into)?, query, create.if_not_exists)
+        Ok(match self.table_from_query(required(&create.into)?, query, create.if_not_exists)? {
+            Command::CreateTable(view) if create.objtype() == ObjectType::ObjectMatview => {
+                Command::CreateMaterializedView(view)
+            }
+            table => table,
+        })
     }
 
     pub(super) fn table_from_query(
@@ -220,6 +235,10 @@ impl Lowering<'_> {
         let new = rename.newname.clone();
         let (kind, action) = match rename.rename_type() {
             ObjectType::ObjectRole => return Ok(Command::Role(RoleCommand::Rename { old, new })),
+            kind if is_routine(kind) => {
+                let name = routine_name(kind, required(&rename.object)?)?;
+                return Ok(Command::AlterRoutine(name, RoutineAlteration::Rename(new)));
+            }
             ObjectType::ObjectSchema => return Err(SqlError::unsupported("ALTER SCHEMA ... RENAME")),
             ObjectType::ObjectTabconstraint => return Err(SqlError::unsupported("ALTER TABLE ... RENAME CONSTRAINT")),
             ObjectType::ObjectColumn => (rename.relation_type(), Alteration::RenameColumn { old, new }),
@@ -229,6 +248,10 @@ impl Lowering<'_> {
     }
 
     pub(super) fn set_schema(&self, alter: &raw::AlterObjectSchemaStmt) -> Result<Command> {
+        if is_routine(alter.object_type()) {
+            let name = routine_name(alter.object_type(), required(&alter.object)?)?;
+            return Ok(Command::AlterRoutine(name, RoutineAlteration::SetSchema(alter.newschema.clone())));
+        }
         let action = Alteration::SetSchema(alter.newschema.clone());
         self.alter_once(alter.object_type(), &alter.relation, alter.missing_ok, action)
     }
@@ -246,6 +269,10 @@ impl Lowering<'_> {
 
     /// The owner of a table or view is set by an action of ALTER TABLE instead.
     pub(super) fn set_owner(&self, alter: &raw::AlterOwnerStmt) -> Result<Command> {
+        if is_routine(alter.object_type()) {
+            let name = routine_name(alter.object_type(), required(&alter.object)?)?;
+            return Ok(Command::GiveRoutine(name, role_name(required(&alter.newowner)?)?));
+        }
         if alter.object_type() != ObjectType::ObjectSchema {
             return Err(self.unsupported_statement());
         }

@@ -179,7 +179,7 @@ impl Lowering<'_> {
         })
     }
 
-    fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
+    pub(super) fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
         refuse(call.func_variadic, "VARIADIC")?;
         let mut lowered = Call {
             name: builtin_name(&call.funcname)?,

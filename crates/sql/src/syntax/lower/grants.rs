@@ -6,6 +6,7 @@ use model::catalog::{ObjectClass, Privileges};
 use model::{Result, SqlError, SqlState};
 
 use super::roles::{role_name, role_names};
+use super::routines::{is_procedure, is_routine, routine_name};
 use super::{contents, items, options, relation_names, required, string, strings};
 use crate::command::{Grant, GrantCommand, GrantVerb, Granted};
 use crate::refusal::refuse;
@@ -14,8 +15,12 @@ use crate::syntax::syntax_error;
 pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
     let class = object_class(statement.objtype())?;
     let granted = match (class, statement.objects.as_slice()) {
-        (_, schemas) if statement.targtype() == GrantTargetType::AclTargetAllInSchema => {
-            Granted::AllRelationsIn(strings(schemas)?)
+        (_, schemas) if statement.targtype() == GrantTargetType::AclTargetAllInSchema => match class {
+            ObjectClass::Routine => Granted::AllRoutinesIn(strings(schemas)?, is_procedure(statement.objtype())),
+            _ => Granted::AllRelationsIn(strings(schemas)?),
+        },
+        (ObjectClass::Routine, names) => {
+            Granted::Routines(names.iter().map(|name| routine_name(statement.objtype(), name)).try_collect()?)
         }
         (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
         (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
@@ -80,6 +85,7 @@ fn object_class(kind: ObjectType) -> Result<ObjectClass> {
         ObjectType::ObjectTable => Ok(ObjectClass::Relation),
         ObjectType::ObjectSchema => Ok(ObjectClass::Schema),
         ObjectType::ObjectDatabase => Ok(ObjectClass::Database),
+        kind if is_routine(kind) => Ok(ObjectClass::Routine),
         other => {
             Err(SqlError::unsupported(format!("a privilege on {}", other.as_str_name().trim_start_matches("OBJECT_"))))
         }
@@ -94,7 +100,7 @@ fn grant(statement: &raw::GrantStmt, class: ObjectClass) -> Result<Grant> {
         let word = privilege_word(node)?;
         match Privileges::named(&word) {
             Some(privilege) if class.privileges().contains(privilege) => Ok(privilege),
-            None if word != "execute" => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
+            None => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
             _ => Err(invalid_grant(format!("invalid privilege type {} for {}", word.to_uppercase(), class.noun()))),
         }
     };

@@ -9,6 +9,7 @@ mod expression;
 mod grants;
 mod query;
 mod roles;
+mod routines;
 mod session;
 mod utility;
 mod write;
@@ -97,6 +98,13 @@ impl Lowering<'_> {
             Kind::CreateStmt(create) => self.create_table(create),
             Kind::CreateTableAsStmt(create) => self.create_table_as(create),
             Kind::ViewStmt(view) => self.create_view(view),
+            Kind::RefreshMatViewStmt(refresh) => {
+                Ok(Command::Refresh { name: relation_name(required(&refresh.relation)?), with_data: !refresh.skip_data })
+            }
+            Kind::CreateFunctionStmt(create) => self.create_routine(create),
+            Kind::AlterFunctionStmt(alter) => routines::alter(alter),
+            Kind::CallStmt(call) => self.call_procedure(call),
+            Kind::DoStmt(block) => routines::anonymous_block(block),
             Kind::IndexStmt(index) => definition::create_index(index),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),

@@ -83,6 +83,7 @@ impl Lowering<'_> {
             }
             ObjectType::ObjectRole => Commented::Role(string(object)?),
             ObjectType::ObjectDatabase => Commented::Database,
+            kind if super::routines::is_routine(kind) => Commented::Routine(super::routines::routine_name(kind, object)?),
             other => Commented::Object(self.object_kind(other)?, strings(items(object))?),
         };
         Ok(Command::Comment(subject, comment.comment.clone()))

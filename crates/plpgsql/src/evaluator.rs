@@ -1,0 +1,169 @@
+//! Evaluates the expressions that need no table, without a snapshot, a plan or a session.
+
+use std::sync::Arc;
+
+use expr::system::FunctionId;
+use expr::{Context, Expr};
+use futures::FutureExt;
+use model::catalog::{Catalog, Numbering};
+use model::scram::Salt;
+use model::{Result, RoleId, SqlError, Type, Value};
+use plan::logical::{Logical, Query};
+use sql::{Environment, Parameters, Parsed, Statement};
+
+use crate::runtime::{Notices, Runtime};
+
+/// The functions that ask about the session, and whose answers do not change within a statement.
+const SESSION_FUNCTIONS: [&str; 7] =
+    ["version", "current_user", "session_user", "current_database", "current_schema", "pg_backend_pid", "pg_is_in_recovery"];
+
+/// What binding an expression needs to know of a session.
+pub struct SessionFacts {
+    pub(crate) catalog: Catalog,
+    current_role: RoleId,
+    session_role: RoleId,
+    search_path: Vec<String>,
+    temp_schema: String,
+    answers: Vec<(&'static str, (Value, Type))>,
+}
+
+impl SessionFacts {
+    pub fn of(session: &dyn Environment) -> Self {
+        let answer = |name| Some((name, session.session_function(name, &[])?.ok()?));
+        Self {
+            catalog: session.catalog().clone(),
+            current_role: session.current_role(),
+            session_role: session.session_role(),
+            search_path: session.search_path(),
+            temp_schema: session.temp_schema(),
+            answers: SESSION_FUNCTIONS.into_iter().filter_map(answer).collect(),
+        }
+    }
+}
+
+pub struct Evaluator {
+    pub(crate) facts: Arc<SessionFacts>,
+    pub(crate) runtime: Arc<Runtime>,
+    pub(crate) context: Context,
+    /// Set if a session can take over. It then evaluates nothing volatile, and keeps the notices here, so that it can
+    /// give up at any point and leave no trace.
+    pub(crate) tentative: Option<Arc<Notices>>,
+    numbering: Numbering,
+}
+
+pub(crate) fn needs_session() -> SqlError {
+    SqlError::unsupported("running SQL statements in a function that is called for each row").hint(
+        "Write it as a SQL function of one query, which is inlined. Or call it from a FOR loop, or with constant arguments.",
+    )
+}
+
+impl Evaluator {
+    pub(crate) fn new(facts: Arc<SessionFacts>, runtime: Arc<Runtime>, context: Context, tentative: Option<Arc<Notices>>) -> Self {
+        Self { facts, runtime, context, tentative, numbering: Numbering::default() }
+    }
+
+    /// The one row of a query, or `None` if only a session can compute it.
+    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type)>>> {
+        let outcome = memory::refusable(|| {
+            let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else { return Ok(None) };
+            let Some(values) = constant_row(&query, &self.context, self.tentative.is_none())? else { return Ok(None) };
+            Ok(Some(query.outputs.into_iter().zip(values).map(|((name, it), value)| (name, value, it.ty)).collect()))
+        });
+        let Some(held) = &self.tentative else { return outcome };
+        let notices = held.take();
+        if outcome.as_ref().is_err_and(|error: &SqlError| error.state == needs_session().state) {
+            return Ok(None);
+        }
+        notices.iter().for_each(|notice| self.runtime.notices.push(notice));
+        outcome
+    }
+}
+
+/// Computes a query that is only a list of expressions. Gives `None` for any other.
+pub fn constant_row(query: &Query, context: &Context, allows_volatile: bool) -> Result<Option<Vec<Value>>> {
+    let exprs = match &query.root {
+        Logical::Project { input, exprs } if **input == Logical::unit() => exprs.as_slice(),
+        unit if *unit == Logical::unit() => &[],
+        _ => return Ok(None),
+    };
+    let mut is_possible = true;
+    for (_, expr) in exprs {
+        expr.visit(&mut |part| is_possible &= can_evaluate(part, context, allows_volatile));
+    }
+    is_possible.then(|| exprs.iter().map(|(_, expr)| expr::evaluate_constant(expr, context)).collect()).transpose()
+}
+
+fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
+    match node {
+        Expr::Call { name, .. } if name.starts_with("pg_sleep") => false,
+        Expr::Call { name, ty, .. } => {
+            allows_volatile || !Expr::Call { name: name.clone(), args: Vec::new(), ty: *ty }.is_volatile()
+        }
+        Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
+        Expr::SystemFunctionCall { function, .. } => {
+            let prepared = || context.system.as_ref()?.prepare(function.id).now_or_never()?.ok();
+            (allows_volatile || !function.is_volatile) && prepared().is_some()
+        }
+        _ => true,
+    }
+}
+
+impl Environment for Evaluator {
+    fn catalog(&self) -> &Catalog {
+        &self.facts.catalog
+    }
+
+    fn context(&self) -> &Context {
+        &self.context
+    }
+
+    fn current_role(&self) -> RoleId {
+        self.facts.current_role
+    }
+
+    fn session_role(&self) -> RoleId {
+        self.facts.session_role
+    }
+
+    fn search_path(&self) -> Vec<String> {
+        self.facts.search_path.clone()
+    }
+
+    fn temp_schema(&self) -> String {
+        self.facts.temp_schema.clone()
+    }
+
+    fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
+        if ["pg_current_xact_id", "txid_current", "pg_xact_status", "txid_status"].contains(&name) {
+            return Some(Err(needs_session()));
+        }
+        let known = self.facts.answers.iter().find(|(known, _)| *known == name && args.is_empty());
+        known.map(|(_, answer)| Ok(answer.clone()))
+    }
+
+    // Only definitions ask for the rest, and only queries are bound here.
+
+    fn fresh_id(&self) -> u64 {
+        unreachable!("a query makes no storage")
+    }
+
+    fn segments(&self) -> u16 {
+        1
+    }
+
+    fn new_table_segments(&self) -> u16 {
+        1
+    }
+
+    fn numbering(&self) -> &Numbering {
+        &self.numbering
+    }
+
+    fn fresh_salt(&self) -> Salt {
+        unreachable!("a query sets no password")
+    }
+
+    fn check_setting(&self, _: &str, _: Option<&str>) -> Result<Option<String>> {
+        Err(needs_session())
+    }
+}

@@ -1,0 +1,39 @@
+//! What the interpreter asks of whoever runs it.
+
+use std::sync::Arc;
+
+use dispatch::Rows;
+use futures::future::BoxFuture;
+use model::{Result, SqlError, Type, Value};
+use sql::Parsed;
+
+use crate::evaluator::Evaluator;
+use crate::runtime::Runtime;
+
+/// What a SQL statement has given.
+#[derive(Default)]
+pub struct Reply {
+    /// They have all been computed, so the query holds nothing on the segments.
+    pub rows: Option<Rows>,
+    /// The rows that it returned or wrote.
+    pub count: u64,
+    /// See [`sql::Invocation::output_arguments`].
+    pub output_arguments: Vec<Option<usize>>,
+}
+
+pub trait Host: Send {
+    fn runtime(&self) -> &Arc<Runtime>;
+    /// For the catalog and the settings as they are now.
+    fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
+    /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
+    fn run<'a>(&'a mut self, statement: Parsed, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>>;
+    /// Runs each statement of a text, and gives the reply of the last.
+    fn run_text<'a>(&'a mut self, text: &'a str, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>>;
+    fn begin_subtransaction(&mut self) -> Result<()>;
+    fn end_subtransaction(&mut self, commits: bool);
+    /// Begins another transaction too.
+    fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
+    fn notice(&mut self, notice: &SqlError);
+    /// Called now and then in a long computation.
+    fn pause(&mut self) -> BoxFuture<'_, Result<()>>;
+}

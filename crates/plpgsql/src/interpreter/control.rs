@@ -1,0 +1,260 @@
+//! Blocks with their declarations and handlers, branches and loops.
+
+use expr::Expr;
+use futures::future::BoxFuture;
+use model::{Result, SqlError, SqlState, Type, Value};
+use sql::{Content, DeclaredType};
+
+use super::cursor::Cursor;
+use super::frame::Slot;
+use super::{Flow, Interpreter, on_a_deep_stack};
+use crate::conditions::Exception;
+use crate::program::*;
+
+type Outcome<'p> = Result<Flow<'p>, Exception>;
+
+/// What is left of a loop's iterations.
+enum Remaining<'p> {
+    While(Option<&'p Expression>),
+    Numbers { variable: usize, next: i128, last: i128, step: i128 },
+    Rows { targets: Vec<Name>, cursor: Cursor },
+    Elements { target: &'p Name, values: std::vec::IntoIter<Value>, ty: Type },
+}
+
+fn null_value(what: &str) -> SqlError {
+    SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("{what} cannot be null"))
+}
+
+impl Interpreter<'_> {
+    fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
+        on_a_deep_stack(async move {
+            self.tick().await?;
+            for step in steps {
+                match self.step(&step.statement).await {
+                    Ok(Flow::Next) => {}
+                    Ok(flow) => return Ok(flow),
+                    Err(exception) => return Err(self.located(exception, step.line)),
+                }
+            }
+            Ok(Flow::Next)
+        })
+    }
+
+    async fn tick(&mut self) -> Result<()> {
+        if self.host.runtime().step()? { self.host.pause().await } else { Ok(()) }
+    }
+
+    /// Only the innermost place is kept.
+    fn located(&self, Exception { error, is_raised }: Exception, line: usize) -> Exception {
+        let routine = &self.callee.routine;
+        let error = match routine.language {
+            _ if error.context.is_some() => error,
+            model::catalog::Language::Sql => error.context(format!("SQL function {} statement {line}", routine.signature())),
+            model::catalog::Language::PlPgSql => error.context(format!("PL/pgSQL function {} line {line}", routine.signature())),
+        };
+        Exception { error, is_raised }
+    }
+
+    async fn step<'p>(&mut self, statement: &'p Statement) -> Outcome<'p> {
+        let first_own = self.frame.slots.len();
+        let outcome = match statement {
+            Statement::Block(block) => self.block(block).await,
+            Statement::Choose { subject, branches, otherwise } => {
+                self.choose(subject.as_ref(), branches, otherwise.as_deref()).await
+            }
+            Statement::Loop { label, kind, body } => self.repeat(label.as_deref(), kind, body).await,
+            Statement::Jump { condition: Some(condition), .. } if !self.is_true(condition).await? => Ok(Flow::Next),
+            Statement::Jump { label, continues: true, .. } => Ok(Flow::Continue(label.as_deref())),
+            Statement::Jump { label, continues: false, .. } => Ok(Flow::Exit(label.as_deref())),
+            Statement::Raise(raise) => self.raise(raise).await.map(|()| Flow::Next),
+            Statement::RaiseAgain => Err(self.handled()?.clone()),
+            simple => Ok(Box::pin(self.simple(simple)).await?),
+        };
+        self.frame.leave(first_own);
+        outcome
+    }
+
+    pub(super) fn handled(&self) -> Result<&Exception> {
+        let message = "this statement cannot be used outside an exception handler";
+        self.handling.last().ok_or_else(|| SqlError::new(SqlState::STACKED_DIAGNOSTICS_WITHOUT_HANDLER, message))
+    }
+
+    /// The caller forgets its variables.
+    pub(super) async fn block<'p>(&mut self, block: &'p Block) -> Outcome<'p> {
+        for declaration in &block.declarations {
+            Box::pin(self.declare(declaration, block.label.as_deref())).await?;
+        }
+        let flow = if block.handlers.is_empty() { self.steps(&block.body).await } else { self.guarded(block).await }?;
+        Ok(match flow {
+            Flow::Exit(Some(label)) if block.label.as_deref() == Some(label) => Flow::Next,
+            flow => flow,
+        })
+    }
+
+    async fn guarded<'p>(&mut self, block: &'p Block) -> Outcome<'p> {
+        self.host.begin_subtransaction()?;
+        let outcome = self.steps(&block.body).await;
+        self.host.end_subtransaction(outcome.is_ok());
+        let Err(exception) = outcome else { return outcome };
+        let catches = |handler: &&Handler| handler.conditions.iter().any(|condition| exception.matches(condition));
+        let Some(handler) = block.handlers.iter().find(catches) else { return Err(exception) };
+        for (name, text) in [("sqlstate", exception.error.state.as_str()), ("sqlerrm", &exception.error.message)] {
+            self.frame.declare_scalar(name, None, (Value::Text(text.to_owned()), Type::Text))?;
+        }
+        self.handling.push(exception);
+        let outcome = self.steps(&handler.body).await;
+        self.handling.pop();
+        outcome
+    }
+
+    async fn declare(&mut self, declaration: &Declaration, label: Option<&str>) -> Result<()> {
+        let Declaration { name, kind, is_constant, is_not_null, default } = declaration;
+        // The default cannot name the variable itself.
+        let value = match default {
+            Some(default) => Some(self.value(default).await?),
+            None => None,
+        };
+        let evaluator = self.evaluator().await?;
+        let scalar = |declared: DeclaredType| (Content::Scalar(Expr::null(declared.ty)), vec![declared]);
+        let row = |columns: Vec<(String, DeclaredType)>| {
+            let (fields, types) = columns.into_iter().map(|(name, it)| ((name, Expr::null(it.ty)), it)).unzip();
+            (Content::Record(Some(fields)), types)
+        };
+        let (content, types) = match kind {
+            Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
+                (Err(error), Some(table)) => row(sql::column_types(&*evaluator, table).map_err(|_| error)?),
+                (declared, _) => scalar(declared?),
+            },
+            Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => {
+                scalar(*self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?)
+            }
+            Declared::TypeOf(path) => {
+                let (column, table) = path.split_last().expect("a name has a part");
+                let columns = if table.is_empty() { Vec::new() } else { sql::column_types(&*evaluator, table)? };
+                let missing = || grammar::syntax_error(format!("invalid type name \"{}%TYPE\"", path.join(".")));
+                scalar(columns.into_iter().find(|(name, _)| name == column).ok_or_else(missing)?.1)
+            }
+            Declared::RowOf(table) => row(sql::column_types(&*evaluator, table)?),
+            Declared::Record | Declared::Cursor(_) => (Content::Record(None), Vec::new()),
+            Declared::Alias(other) => (Content::Alias(self.frame.find(other)?.0), Vec::new()),
+            Declared::AliasForParameter(number) if (1..=self.frame.variables.numbered).contains(number) => {
+                (Content::Alias(number - 1), Vec::new())
+            }
+            Declared::AliasForParameter(number) => return Err(SqlError::unsupported(format!("an alias for ${number}"))),
+        };
+        let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
+        let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
+        let position = self.frame.declare(name, label, content, slot);
+        if let Some(value) = value.filter(|value| !value.0.is_null() || *is_not_null) {
+            self.frame.assign(std::slice::from_ref(name), value, &evaluator.context)?;
+        }
+        self.frame.slots[position].is_constant = *is_constant;
+        Ok(())
+    }
+
+    async fn choose<'p>(
+        &mut self,
+        subject: Option<&Expression>,
+        branches: &'p [(Expression, Vec<Step>)],
+        otherwise: Option<&'p [Step]>,
+    ) -> Outcome<'p> {
+        if let Some(subject) = subject {
+            let value = self.value(subject).await?;
+            self.frame.declare_scalar(CASE_SUBJECT, None, value)?;
+        }
+        for (condition, body) in branches {
+            if self.is_true(condition).await? {
+                return self.steps(body).await;
+            }
+        }
+        let not_found = || SqlError::new(SqlState::CASE_NOT_FOUND, "case not found").hint("CASE statement is missing ELSE part.");
+        self.steps(otherwise.ok_or_else(not_found)?).await
+    }
+
+    async fn repeat<'p>(&mut self, label: Option<&'p str>, kind: &'p Iteration, body: &'p [Step]) -> Outcome<'p> {
+        let mut remaining = Box::pin(self.iterations(kind, label)).await?;
+        let is_own = |target: Option<&str>| target.is_none() || target == label;
+        let mut has_run = false;
+        let mut ending = Flow::Next;
+        while Box::pin(self.advance(&mut remaining)).await? {
+            has_run = true;
+            match self.steps(body).await? {
+                Flow::Next => {}
+                Flow::Continue(target) if is_own(target) => {}
+                Flow::Exit(target) if is_own(target) => break,
+                flow => {
+                    ending = flow;
+                    break;
+                }
+            }
+        }
+        match remaining {
+            Remaining::While(_) => return Ok(ending),
+            Remaining::Rows { targets, cursor } if !has_run => self.assign_row(&targets, cursor.nulls()).await?,
+            _ => {}
+        }
+        self.set_found(has_run)?;
+        Ok(ending)
+    }
+
+    async fn iterations<'p>(&mut self, kind: &'p Iteration, label: Option<&str>) -> Result<Remaining<'p>> {
+        Ok(match kind {
+            Iteration::Forever => Remaining::While(None),
+            Iteration::While(condition) => Remaining::While(Some(condition)),
+            Iteration::Range { variable, from, to, by, is_reversed } => {
+                let mut integer = async |expression: &Expression| {
+                    self.value_as(expression, Type::Int4).await?.as_int().ok_or_else(|| null_value("a bound of a FOR loop"))
+                };
+                let next = integer(from).await?;
+                let last = integer(to).await?;
+                let step = if let Some(by) = by { integer(by).await? } else { 1 };
+                if step <= 0 {
+                    let message = "BY value of FOR loop must be greater than zero";
+                    return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+                }
+                let variable = self.frame.declare_scalar(variable, label, (Value::Null, Type::Int4))?;
+                Remaining::Numbers { variable, next, last, step: if *is_reversed { -step } else { step } }
+            }
+            Iteration::Rows { targets, source } => {
+                Remaining::Rows { targets: targets.clone(), cursor: self.open(source, u64::MAX).await? }
+            }
+            Iteration::Cursor { record, cursor } => {
+                let cursor = self.open_bound(cursor).await?;
+                self.frame.declare(record, label, Content::Record(None), Slot::default());
+                Remaining::Rows { targets: vec![vec![record.clone()]], cursor }
+            }
+            Iteration::Elements { target, array } => {
+                let (value, ty) = self.value(array).await?;
+                let mismatch = || SqlError::new(SqlState::DATATYPE_MISMATCH, "FOREACH expression must yield an array");
+                if value.is_null() {
+                    return Err(null_value("FOREACH expression"));
+                }
+                let (Value::Bytes(bytes), Some(element)) = (value, ty.element()) else { return Err(mismatch()) };
+                let values: Vec<_> = expr::array_elements(&bytes, ty).collect();
+                Remaining::Elements { target, values: values.into_iter(), ty: element }
+            }
+        })
+    }
+
+    /// Sets the loop's variables for its next iteration, if there is one.
+    async fn advance(&mut self, remaining: &mut Remaining<'_>) -> Result<bool> {
+        match remaining {
+            Remaining::While(None) => {}
+            Remaining::While(Some(condition)) => return self.is_true(condition).await,
+            Remaining::Numbers { next, last, step, .. } if (*next - *last).signum() == step.signum() => return Ok(false),
+            Remaining::Numbers { variable, next, step, .. } => {
+                self.frame.put(*variable, Content::Scalar(Expr::Literal(Value::Int(*next), Type::Int4)))?;
+                *next += *step;
+            }
+            Remaining::Rows { targets, cursor } => {
+                let Some(row) = cursor.next().await? else { return Ok(false) };
+                self.assign_row(targets, row).await?;
+            }
+            Remaining::Elements { target, values, ty } => {
+                let Some(value) = values.next() else { return Ok(false) };
+                self.assign(target, (value, *ty)).await?;
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,175 @@
+//! The variables of one call, and the rows that it has returned.
+
+use std::sync::Arc;
+
+use expr::{Coercion, Context, Expr, Format, ValueWriter};
+use grammar::syntax_error;
+use memory::Reservation;
+use model::{Result, SqlError, SqlState, Type, Value};
+use sql::{Content, DeclaredType, Parsed, Variable, Variables};
+
+use super::cursor::Cursor;
+
+pub(super) type Typed = (Value, Type);
+/// Each field has its name.
+pub(super) type Row = Vec<(String, Value, Type)>;
+
+/// What only the interpreter knows about a variable.
+#[derive(Default)]
+pub(super) struct Slot {
+    /// One for a scalar, one for each field of a `%ROWTYPE`, and none for a `record`.
+    pub types: Vec<DeclaredType>,
+    pub is_constant: bool,
+    pub is_not_null: bool,
+    /// The query of a bound cursor.
+    pub query: Option<Parsed>,
+    pub cursor: Option<Cursor>,
+    /// What its value takes.
+    pub bytes: usize,
+}
+
+pub(super) struct Frame {
+    pub variables: Arc<Variables>,
+    /// One for each variable.
+    pub slots: Vec<Slot>,
+    pub returned: Vec<Vec<Value>>,
+    /// Accounts for the values of the variables and for the rows.
+    pub memory: Reservation,
+}
+
+fn bytes_of<'a>(values: impl Iterator<Item = &'a Value>) -> usize {
+    values.map(|value| size_of::<Expr>() + value.heap_bytes()).sum()
+}
+
+pub(super) fn literal_of(expr: &Expr) -> Typed {
+    let Expr::Literal(value, ty) = expr else { unreachable!("the variables of an interpreted routine are literals") };
+    (value.clone(), *ty)
+}
+
+/// As its type's output function spells it. NULL has no text.
+pub(super) fn text_of((value, ty): &Typed, context: &Context) -> Result<Option<String>> {
+    let array = Value::to_array(ty.layout(), std::slice::from_ref(value));
+    let mut bytes = Vec::new();
+    let is_present = ValueWriter::new(&array, *ty, Format::Text, context)?.write(0, &mut bytes);
+    Ok(is_present.then(|| String::from_utf8_lossy(&bytes).into_owned()))
+}
+
+/// Where no cast is allowed in an assignment, PL/pgSQL goes by way of text.
+pub(super) fn convert(from: Typed, to: DeclaredType, context: &Context) -> Result<Value> {
+    if from.0.is_null() || from.1 == to.ty && to.second_digits.is_none() {
+        return Ok(from.0);
+    }
+    let converted = match to.assign(Expr::Literal(from.0.clone(), from.1)) {
+        Err(error) if error.state == SqlState::DATATYPE_MISMATCH => {
+            let text = Expr::Literal(text_of(&from, context)?.map_or(Value::Null, Value::Text), Type::Unknown);
+            to.assign(expr::coerce(text, to.ty.unconstrained(), Coercion::Explicit)?)?
+        }
+        converted => converted?,
+    };
+    expr::evaluate_constant(&converted, context)
+}
+
+impl Frame {
+    /// Returns its position.
+    pub fn declare(&mut self, name: &str, label: Option<&str>, content: Content, slot: Slot) -> usize {
+        let variable = Variable { name: name.to_owned(), label: label.map(str::to_owned), content };
+        Arc::make_mut(&mut self.variables).list.push(variable);
+        self.slots.push(slot);
+        self.slots.len() - 1
+    }
+
+    pub fn declare_scalar(&mut self, name: &str, label: Option<&str>, (value, ty): Typed) -> Result<usize> {
+        let slot = Slot { types: vec![DeclaredType::plain(ty)], ..Slot::default() };
+        let position = self.declare(name, label, Content::Scalar(Expr::null(ty)), slot);
+        self.put(position, Content::Scalar(Expr::Literal(value, ty))).map(|()| position)
+    }
+
+    /// Forgets the variables from this position on.
+    pub fn leave(&mut self, first: usize) {
+        let freed: usize = self.slots.drain(first..).map(|slot| slot.bytes).sum();
+        Arc::make_mut(&mut self.variables).list.truncate(first);
+        assert!(self.memory.try_resize(self.memory.size() - freed), "a reservation can always shrink");
+    }
+
+    pub fn find<'n>(&self, name: &'n [String]) -> Result<(usize, &'n [String])> {
+        self.variables.find(name).ok_or_else(|| syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
+    }
+
+    pub fn value(&self, name: &[String]) -> Result<Typed> {
+        let (position, rest) = self.find(name)?;
+        self.variables.value(position, rest).map(literal_of)
+    }
+
+    /// The position of the record that a name means, if it means one.
+    pub fn record(&self, name: &[String]) -> Option<usize> {
+        let (position, rest) = self.variables.find(name)?;
+        (rest.is_empty() && matches!(self.variables.list[position].content, Content::Record(_))).then_some(position)
+    }
+
+    /// Replaces a value without any check of its type.
+    pub fn put(&mut self, position: usize, content: Content) -> Result<()> {
+        let exprs: Vec<_> = match &content {
+            Content::Scalar(value) => vec![value],
+            Content::Record(fields) => fields.iter().flatten().map(|(_, value)| value).collect(),
+            Content::Alias(_) => Vec::new(),
+        };
+        let bytes = bytes_of(exprs.into_iter().filter_map(|it| if let Expr::Literal(value, _) = it { Some(value) } else { None }));
+        self.memory.require(self.memory.size() - self.slots[position].bytes + bytes)?;
+        self.slots[position].bytes = bytes;
+        Arc::make_mut(&mut self.variables).list[position].content = content;
+        Ok(())
+    }
+
+    fn check_is_variable(&self, position: usize) -> Result<()> {
+        if !self.slots[position].is_constant {
+            return Ok(());
+        }
+        let message = format!("variable \"{}\" is declared CONSTANT", self.variables.list[position].name);
+        Err(SqlError::new(SqlState::ERROR_IN_ASSIGNMENT, message))
+    }
+
+    pub fn assign(&mut self, name: &[String], value: Typed, context: &Context) -> Result<()> {
+        let (position, rest) = self.find(name)?;
+        self.check_is_variable(position)?;
+        let ty = self.variables.value(position, rest)?.ty();
+        let field = rest.first().map(|field| self.variables.field_position(position, field)).transpose()?;
+        let slot = &self.slots[position];
+        if slot.is_not_null && value.0.is_null() {
+            let message = format!("null value cannot be assigned to variable \"{}\" declared NOT NULL", name.join("."));
+            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+        }
+        // A field of a record may be of a scale that PostgreSQL does not know of.
+        let declared = slot.types.get(field.unwrap_or(0)).copied().unwrap_or(DeclaredType::plain(ty.unconstrained()));
+        let value = Expr::Literal(convert(value, declared, context)?, declared.ty);
+        let Some(field) = field else { return self.put(position, Content::Scalar(value)) };
+        let mut fields = self.variables.fields(position)?.to_vec();
+        fields[field].1 = value;
+        self.put(position, Content::Record(Some(fields)))
+    }
+
+    /// Gives a row to a record, or its fields to a list of variables. Those that it lacks become NULL.
+    pub fn assign_row(&mut self, targets: &[Vec<String>], row: Row, context: &Context) -> Result<()> {
+        let record = if let [only] = targets { self.record(only) } else { None };
+        if let Some(position) = record.filter(|position| self.slots[*position].types.is_empty()) {
+            self.check_is_variable(position)?;
+            let fields = row.into_iter().map(|(name, value, ty)| (name, Expr::Literal(value, ty)));
+            return self.put(position, Content::Record(Some(fields.collect())));
+        }
+        let mut values = row.into_iter().map(|(_, value, ty)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
+        let Some(position) = record else {
+            return targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, context));
+        };
+        self.check_is_variable(position)?;
+        let mut fields = self.variables.fields(position)?.to_vec();
+        for (((_, field), declared), value) in fields.iter_mut().zip(&self.slots[position].types).zip(&mut values) {
+            *field = Expr::Literal(convert(value, *declared, context)?, declared.ty);
+        }
+        self.put(position, Content::Record(Some(fields)))
+    }
+
+    pub fn return_row(&mut self, row: Vec<Value>) -> Result<()> {
+        self.memory.require(self.memory.size() + size_of::<Vec<Value>>() + bytes_of(row.iter()))?;
+        self.returned.push(row);
+        Ok(())
+    }
+}

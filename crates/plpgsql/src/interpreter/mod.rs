@@ -1,0 +1,198 @@
+//! Runs a program. `control` has the blocks, branches and loops, and `statements` the rest.
+
+mod control;
+mod cursor;
+mod frame;
+mod statements;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use memory::Reservation;
+use model::catalog::{Language, Returns};
+use model::{Result, SqlError, SqlState, Type, Value};
+use sql::{Callee, DeclaredType, Parsed, Variables};
+
+use self::cursor::Cursor;
+use self::frame::{Frame, Typed, convert, literal_of, text_of};
+use crate::conditions::Exception;
+use crate::evaluator::Evaluator;
+use crate::host::{Host, Reply};
+use crate::program::{Expression, Source};
+
+/// What a call takes besides its values, mostly in futures.
+const CALL_BYTES: usize = 32 << 10;
+
+struct Interpreter<'a> {
+    host: &'a mut dyn Host,
+    callee: &'a Callee,
+    frame: Frame,
+    /// The positions of FOUND and of the output parameters.
+    found: usize,
+    outputs: Vec<usize>,
+    row_count: u64,
+    /// The errors whose handlers are running, outermost first.
+    handling: Vec<Exception>,
+}
+
+/// How a statement ended, if it did not fail.
+enum Flow<'p> {
+    Next,
+    Exit(Option<&'p str>),
+    Continue(Option<&'p str>),
+    Return,
+}
+
+pub(crate) fn too_deep() -> SqlError {
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+}
+
+/// Blocks and calls nest, and so do the polls of their futures.
+fn on_a_deep_stack<'a, T: 'a>(work: impl Future<Output = T> + Send + 'a) -> BoxFuture<'a, T> {
+    let mut work = Box::pin(work);
+    std::future::poll_fn(move |task| stacker::maybe_grow(1 << 20, 4 << 20, || work.as_mut().poll(task))).boxed()
+}
+
+/// Returns the rows of the result, and the reservation that accounts for them. A function that returns no set has one.
+pub fn call<'a>(
+    host: &'a mut dyn Host,
+    callee: &'a Callee,
+    arguments: Vec<Value>,
+) -> BoxFuture<'a, Result<(Vec<Vec<Value>>, Reservation)>> {
+    on_a_deep_stack(async move {
+        let routine = &callee.routine;
+        let compiled = host.runtime().compile(routine)?;
+        let variables = Arc::new(Variables { on_conflict: compiled.program.on_conflict, ..Variables::default() });
+        let memory = host.runtime().memory.require(CALL_BYTES)?;
+        let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
+        let mut interpreter =
+            Interpreter { host, callee, frame, found: 0, outputs: Vec::new(), row_count: 0, handling: Vec::new() };
+        if !(routine.is_strict && arguments.iter().any(Value::is_null)) {
+            interpreter.declare_parameters(arguments)?;
+            interpreter.block(&compiled.program.block).await.map_err(|exception| exception.error)?;
+            interpreter.finish()?;
+        }
+        let Frame { mut returned, memory, .. } = interpreter.frame;
+        if returned.is_empty() && !routine.returns_set {
+            returned.push(vec![Value::Null; callee.columns.len()]);
+        }
+        Ok((returned, memory))
+    })
+}
+
+impl Interpreter<'_> {
+    fn declare_parameters(&mut self, arguments: Vec<Value>) -> Result<()> {
+        let routine = &self.callee.routine;
+        let is_sql = routine.language == Language::Sql;
+        let mut arguments = arguments.into_iter();
+        for parameter in routine.parameters.iter().filter(|parameter| parameter.is_input() || !is_sql) {
+            let value = if parameter.is_input() { arguments.next() } else { None };
+            let value = (value.unwrap_or(Value::Null), parameter.ty.given(self.callee.element)?);
+            let position = self.frame.declare_scalar(&parameter.name, Some(&routine.name.name), value)?;
+            self.outputs.extend(parameter.is_output().then_some(position));
+        }
+        Arc::make_mut(&mut self.frame.variables).numbered = self.frame.slots.len();
+        let name = if is_sql { "" } else { "found" };
+        self.found = self.frame.declare_scalar(name, Some(&routine.name.name), (Value::Bool(false), Type::Bool))?;
+        Ok(())
+    }
+
+    /// Makes the result of a routine that has ended without giving one.
+    fn finish(&mut self) -> Result<()> {
+        let routine = &self.callee.routine;
+        match (routine.returns, self.callee.columns.as_slice()) {
+            _ if routine.returns_set || !self.frame.returned.is_empty() || routine.language == Language::Sql => Ok(()),
+            (Returns::Outputs, _) => self.return_outputs(),
+            (_, [(_, Type::Void)]) => self.frame.return_row(vec![Value::Text(String::new())]),
+            _ => Err(SqlError::new(SqlState::NO_RETURN_STATEMENT, "control reached end of function without RETURN")),
+        }
+    }
+
+    fn return_outputs(&mut self) -> Result<()> {
+        let value = |position: &usize| self.frame.variables.value(*position, &[]).map(|value| literal_of(value).0);
+        self.frame.return_row(self.outputs.iter().map(value).collect::<Result<_>>()?)
+    }
+
+    fn set_found(&mut self, is_found: bool) -> Result<()> {
+        self.frame.put(self.found, sql::Content::Scalar(expr::Expr::Literal(Value::Bool(is_found), Type::Bool)))
+    }
+
+    async fn evaluator(&mut self) -> Result<Arc<Evaluator>> {
+        self.host.evaluator().await
+    }
+
+    /// Runs a statement that may name the variables.
+    async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
+        self.host.run(statement.with_variables(self.frame.variables.clone()), &[], most_rows).await
+    }
+
+    /// Gives the row of a query that needs no session.
+    async fn evaluate_here(&mut self, statement: &Parsed) -> Result<Option<Cursor>> {
+        if !statement.is_query() {
+            return Ok(None);
+        }
+        let evaluator = self.evaluator().await?;
+        Ok(evaluator.row(&statement.with_variables(self.frame.variables.clone()))?.map(Cursor::of_row))
+    }
+
+    async fn query(&mut self, statement: &Parsed, most_rows: u64) -> Result<Cursor> {
+        match self.evaluate_here(statement).await? {
+            Some(row) => Ok(row),
+            None => Cursor::of_reply(self.run(statement, most_rows).await?),
+        }
+    }
+
+    async fn execute(&mut self, text: &Expression, using: &[Expression], most_rows: u64) -> Result<Reply> {
+        let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        let text = self.text(text).await?.ok_or_else(null)?;
+        let mut parameters = Vec::new();
+        for parameter in using {
+            parameters.push(self.value(parameter).await?);
+        }
+        self.host.run_text(&text, &parameters, most_rows).await
+    }
+
+    async fn open(&mut self, source: &Source, most_rows: u64) -> Result<Cursor> {
+        match source {
+            Source::Static(statement) => self.query(statement, most_rows).await,
+            Source::Dynamic { text, using } => Cursor::of_reply(self.execute(text, using, most_rows).await?),
+        }
+    }
+
+    async fn value(&mut self, expression: &Expression) -> Result<Typed> {
+        let mut cursor = self.query(expression, 2).await?;
+        if cursor.columns.len() != 1 {
+            return Err(grammar::syntax_error(format!("query returned {} columns", cursor.columns.len())));
+        }
+        if cursor.count > 1 {
+            return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"));
+        }
+        let (_, value, ty) = cursor.next().await?.unwrap_or_else(|| cursor.nulls()).remove(0);
+        Ok((value, ty))
+    }
+
+    async fn value_as(&mut self, expression: &Expression, ty: Type) -> Result<Value> {
+        let value = self.value(expression).await?;
+        convert(value, DeclaredType::plain(ty), &self.evaluator().await?.context)
+    }
+
+    async fn is_true(&mut self, condition: &Expression) -> Result<bool> {
+        Ok(self.value_as(condition, Type::Bool).await? == Value::Bool(true))
+    }
+
+    async fn text(&mut self, expression: &Expression) -> Result<Option<String>> {
+        let value = self.value(expression).await?;
+        text_of(&value, &self.evaluator().await?.context)
+    }
+
+    async fn assign(&mut self, target: &[String], value: Typed) -> Result<()> {
+        let evaluator = self.evaluator().await?;
+        self.frame.assign(target, value, &evaluator.context)
+    }
+
+    async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
+        let evaluator = self.evaluator().await?;
+        self.frame.assign_row(targets, row, &evaluator.context)
+    }
+}

@@ -1,0 +1,279 @@
+//! The statements that hold no others.
+
+use grammar::syntax_error;
+use model::catalog::{Language, Returns};
+use model::{Result, SqlError, SqlState, Type, Value};
+use sql::{DeclaredType, Parsed};
+
+use super::cursor::Cursor;
+use super::frame::{Row, convert, literal_of};
+use super::{Flow, Interpreter};
+use crate::conditions::{Exception, state_named};
+use crate::program::*;
+
+fn wrong_structure() -> SqlError {
+    SqlError::new(SqlState::DATATYPE_MISMATCH, "structure of query does not match function result type")
+}
+
+impl Interpreter<'_> {
+    pub(super) async fn simple(&mut self, statement: &Statement) -> Result<Flow<'static>> {
+        match statement {
+            Statement::Assign { target, index: None, value } => {
+                let value = self.value(value).await?;
+                match self.frame.record(target) {
+                    Some(_) => return Err(SqlError::unsupported("assigning to a whole record with :=")),
+                    None => self.assign(target, value).await?,
+                }
+            }
+            Statement::Assign { target, index: Some(index), value } => self.assign_element(target, index, value).await?,
+            Statement::Return(returned) => {
+                if let Some(returned) = returned {
+                    self.return_value(returned).await?;
+                }
+                return Ok(Flow::Return);
+            }
+            Statement::ReturnNext(Some(returned)) => self.return_value(returned).await?,
+            Statement::ReturnNext(None) => self.return_outputs()?,
+            Statement::ReturnQuery(source) => {
+                let cursor = self.open(source, u64::MAX).await?;
+                self.note_count(cursor.count)?;
+                self.return_rows(cursor, usize::MAX).await?;
+            }
+            Statement::ReturnFirstRow(query) => {
+                let cursor = self.query(query, 1).await?;
+                self.return_rows(cursor, 1).await?;
+            }
+            Statement::Assert { condition, message } if !self.is_true(condition).await? => {
+                let text = if let Some(message) = message { self.text(message).await? } else { None };
+                return Err(SqlError::new(SqlState::ASSERT_FAILURE, text.as_deref().unwrap_or("assertion failed")));
+            }
+            Statement::Perform(query) => {
+                let count = if self.evaluate_here(query).await?.is_some() { 1 } else { self.run(query, 0).await?.count };
+                self.note_count(count)?;
+            }
+            Statement::Run { source, into: Some(into) } => self.run_into(source, into).await?,
+            Statement::Run { source: Source::Dynamic { text, using }, into: None } => {
+                self.row_count = self.execute(text, using, 0).await?.count;
+            }
+            Statement::Run { source: Source::Static(statement), into: None } => {
+                let reply = self.run(statement, 0).await?;
+                if reply.rows.is_some() {
+                    return Err(syntax_error("query has no destination for result data")
+                        .hint("If you want to discard the results of a SELECT, use PERFORM instead."));
+                }
+                self.row_count = reply.count;
+                if statement.is_query_or_write() {
+                    self.set_found(reply.count > 0)?;
+                }
+            }
+            Statement::Call { statement, targets } => self.call_procedure(statement, targets).await?,
+            Statement::Diagnostics { is_stacked, items } => self.diagnostics(*is_stacked, items).await?,
+            Statement::Open { cursor, source } => {
+                let (position, _) = self.frame.find(cursor)?;
+                if self.frame.slots[position].cursor.is_some() {
+                    return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{}\" already in use", cursor[0])));
+                }
+                let rows = match source {
+                    Some(source) => self.open(source, u64::MAX).await?,
+                    None => self.open_bound(cursor).await?,
+                };
+                self.frame.slots[position].cursor = Some(rows);
+            }
+            Statement::Fetch { cursor, targets } => {
+                let rows = self.open_cursor(cursor)?.as_mut().expect("the cursor is open");
+                let row = rows.next().await?.ok_or_else(|| rows.nulls());
+                self.note_count(row.is_ok().into())?;
+                self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
+            }
+            Statement::Close(cursor) => *self.open_cursor(cursor)? = None,
+            Statement::EndTransaction { commits } => {
+                self.host.end_transaction(*commits).await?;
+                self.frame.slots.iter_mut().for_each(|slot| slot.cursor = None);
+            }
+            Statement::Assert { .. } | Statement::Nothing => {}
+            Statement::Block(_) | Statement::Choose { .. } | Statement::Loop { .. } | Statement::Jump { .. } => {
+                unreachable!("`step` runs the statements that steer")
+            }
+            Statement::Raise(_) | Statement::RaiseAgain => unreachable!("`step` runs the statements that raise"),
+        }
+        Ok(Flow::Next)
+    }
+
+    fn note_count(&mut self, count: u64) -> Result<()> {
+        self.row_count = count;
+        self.set_found(count > 0)
+    }
+
+    async fn assign_element(&mut self, target: &Name, index: &Expression, value: &Expression) -> Result<()> {
+        let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+        let index = self.value_as(index, Type::Int4).await?.as_int().ok_or_else(null)?;
+        let (array, ty) = self.frame.value(target)?;
+        let element = ty.element().ok_or_else(|| SqlError::unsupported(format!("assigning to a subscript of {ty}")))?;
+        let value = self.value_as(value, element).await?;
+        let mut elements: Vec<_> = if let Value::Bytes(bytes) = &array { expr::array_elements(bytes, ty).collect() } else { Vec::new() };
+        // Any other subscript would move the array's lower bound.
+        if index < 1 || elements.is_empty() && index > 1 {
+            return Err(SqlError::unsupported("an array whose first subscript is not 1"));
+        }
+        let _memory = self.host.runtime().memory.require(index as usize * size_of::<Value>())?;
+        elements.resize(elements.len().max(index as usize), Value::Null);
+        elements[index as usize - 1] = value;
+        self.assign(target, (expr::array_value(ty, &elements), ty)).await
+    }
+
+    async fn return_value(&mut self, Returned { value, name }: &Returned) -> Result<()> {
+        let row = match name.as_ref().and_then(|name| self.frame.record(name)) {
+            Some(record) => {
+                let fields = self.frame.variables.fields(record)?.iter().map(|(_, field)| literal_of(field));
+                fields.map(|(value, ty)| (String::new(), value, ty)).collect()
+            }
+            None => match (self.value(value).await?, self.callee.routine.returns) {
+                ((Value::Null, _), _) => return self.frame.return_row(vec![Value::Null; self.callee.columns.len()]),
+                (_, Returns::Row(_)) => return Err(SqlError::unsupported("returning a row that is not in a variable")),
+                ((value, ty), _) => vec![(String::new(), value, ty)],
+            },
+        };
+        self.return_converted(row).await
+    }
+
+    async fn return_rows(&mut self, mut cursor: Cursor, most: usize) -> Result<()> {
+        // A SQL function casts its result, but RETURN QUERY does not.
+        let columns = &self.callee.columns;
+        let has_same_types = cursor.columns.iter().map(|(_, ty)| ty.oid()).eq(columns.iter().map(|(_, ty)| ty.oid()));
+        if !has_same_types && self.callee.routine.language == Language::PlPgSql {
+            return Err(wrong_structure());
+        }
+        for _ in 0..most {
+            let Some(row) = cursor.next().await? else { break };
+            self.return_converted(row).await?;
+        }
+        Ok(())
+    }
+
+    async fn return_converted(&mut self, row: Row) -> Result<()> {
+        if row.len() != self.callee.columns.len() {
+            return Err(wrong_structure());
+        }
+        let evaluator = self.evaluator().await?;
+        let converted = |((_, value, from), (_, to)): ((String, Value, Type), &(String, Type))| {
+            convert((value, from), DeclaredType::plain(*to), &evaluator.context)
+        };
+        self.frame.return_row(row.into_iter().zip(&self.callee.columns).map(converted).collect::<Result<_>>()?)
+    }
+
+    async fn run_into(&mut self, source: &Source, Into { targets, is_strict }: &Into) -> Result<()> {
+        let allows_one_row = *is_strict || matches!(source, Source::Static(statement) if !statement.is_query());
+        let is_dynamic = matches!(source, Source::Dynamic { .. });
+        // EXECUTE runs its query to the end, and counts all of the rows.
+        let most_rows = if is_dynamic { u64::MAX } else { 1 + u64::from(allows_one_row) };
+        let mut cursor = self.open(source, most_rows).await?;
+        self.row_count = cursor.count;
+        if !is_dynamic {
+            self.set_found(cursor.count > 0)?;
+        }
+        match cursor.next().await? {
+            None if *is_strict => Err(SqlError::new(SqlState::NO_DATA_FOUND, "query returned no rows")),
+            Some(_) if allows_one_row && cursor.count > 1 => {
+                Err(SqlError::new(SqlState::TOO_MANY_ROWS, "query returned more than one row"))
+            }
+            row => self.assign_row(targets, row.unwrap_or_else(|| cursor.nulls())).await,
+        }
+    }
+
+    async fn call_procedure(&mut self, statement: &Parsed, arguments: &[Option<Name>]) -> Result<()> {
+        let reply = self.run(statement, 1).await?;
+        let target = |argument: &Option<usize>| {
+            let target = argument.and_then(|argument| arguments.get(argument)?.clone());
+            target.ok_or_else(|| syntax_error("the argument for an output parameter must be a variable"))
+        };
+        let targets = reply.output_arguments.iter().map(target).collect::<Result<Vec<_>>>()?;
+        if !targets.is_empty() && let Some(row) = Cursor::of_reply(reply)?.next().await? {
+            self.assign_row(&targets, row).await?;
+        }
+        Ok(())
+    }
+
+    async fn diagnostics(&mut self, is_stacked: bool, items: &[(Name, String)]) -> Result<()> {
+        for (target, item) in items {
+            let value = if is_stacked {
+                let error = &self.handled()?.error;
+                let text = match item.as_str() {
+                    "returned_sqlstate" => Some(error.state.as_str()),
+                    "message_text" => Some(error.message.as_str()),
+                    "pg_exception_detail" => error.detail.as_deref(),
+                    "pg_exception_hint" => error.hint.as_deref(),
+                    _ => error.context.as_deref(),
+                };
+                (Value::Text(text.unwrap_or_default().to_owned()), Type::Text)
+            } else {
+                (Value::Int(self.row_count.into()), Type::Int8)
+            };
+            self.assign(target, value).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn open_bound(&mut self, cursor: &Name) -> Result<Cursor> {
+        let query = self.frame.slots[self.frame.find(cursor)?.0].query.clone();
+        let query = query.ok_or_else(|| syntax_error(format!("\"{}\" is not a bound cursor", cursor.join("."))))?;
+        self.query(&query, u64::MAX).await
+    }
+
+    fn open_cursor(&mut self, name: &Name) -> Result<&mut Option<Cursor>> {
+        let (position, _) = self.frame.find(name)?;
+        let closed = || SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{}\" does not exist", name.join(".")));
+        Some(&mut self.frame.slots[position].cursor).filter(|cursor| cursor.is_some()).ok_or_else(closed)
+    }
+
+    pub(super) async fn raise(&mut self, raise: &Raise) -> Result<(), Exception> {
+        let report = Box::pin(self.report(raise)).await?;
+        match raise.level {
+            Level::Quiet => {}
+            Level::Notice | Level::Warning => self.host.notice(&report),
+            Level::Exception => return Err(Exception { error: report, is_raised: true }),
+        }
+        Ok(())
+    }
+
+    async fn report(&mut self, Raise { level, condition, message, options }: &Raise) -> Result<SqlError> {
+        let mut texts = Vec::new();
+        for part in message {
+            texts.push(self.text(part).await?.unwrap_or_else(|| "<NULL>".to_owned()));
+        }
+        let mut message = texts.split_first().map(|(format, values)| filled_in(format, values));
+        let mut condition = condition.clone();
+        let mut detail = None;
+        let mut hint = None;
+        for (option, value) in options {
+            let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
+            let text = self.text(value).await?.ok_or_else(null)?;
+            let was_given = match option.as_str() {
+                "errcode" => condition.replace((SqlState::parse(&text).map_or_else(|| state_named(&text), Ok)?, text)).is_some(),
+                "message" => message.replace(text).is_some(),
+                "detail" => detail.replace(text).is_some(),
+                _ => hint.replace(text).is_some(),
+            };
+            if was_given {
+                return Err(syntax_error(format!("RAISE option already specified: {}", option.to_uppercase())));
+            }
+        }
+        let usual = match level {
+            Level::Exception => SqlState::RAISE_EXCEPTION,
+            Level::Warning => SqlState::WARNING,
+            Level::Quiet | Level::Notice => SqlState::SUCCESSFUL_COMPLETION,
+        };
+        let (state, name) = condition.unwrap_or_else(|| (usual, usual.as_str().to_owned()));
+        let report = SqlError::new(state, message.unwrap_or(name));
+        Ok(hint.into_iter().fold(detail.into_iter().fold(report, SqlError::detail), SqlError::hint))
+    }
+}
+
+fn filled_in(format: &str, values: &[String]) -> String {
+    let mut values = values.iter();
+    let mut fill = |piece: &str| {
+        let mut parts = piece.split('%');
+        let first = parts.next().unwrap_or_default().to_owned();
+        parts.fold(first, |text, part| text + values.next().map_or("", String::as_str) + part)
+    };
+    format.split("%%").map(&mut fill).collect::<Vec<_>>().join("%")
+}

@@ -1,0 +1,22 @@
+//! PL/pgSQL, and the SQL functions that are not inlined.
+//!
+//! `parser` turns a body into a [`program`]. `interpreter` walks that, and asks a [`Host`] to run each SQL statement in
+//! it. There are two hosts. A session runs anything. [`evaluator`] runs only expressions, but needs no session and never
+//! waits, so a running query can call it for each row. Even under a session, expressions go to the evaluator first.
+//!
+//! Invariant: no handler catches an error that PostgreSQL would not have raised, such as a refusal or a lost host.
+
+mod conditions;
+mod evaluator;
+mod host;
+mod interpreter;
+mod parser;
+mod per_row;
+mod program;
+mod runtime;
+
+pub use evaluator::{Evaluator, SessionFacts, constant_row};
+pub use host::{Host, Reply};
+pub use interpreter::call;
+pub use per_row::with_routines;
+pub use runtime::{Notices, Runtime};

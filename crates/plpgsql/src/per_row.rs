@@ -1,0 +1,172 @@
+//! Answers the calls of users' functions that a running query makes, one for each row.
+//!
+//! They reach the coordinator as system functions. Such a call cannot wait, so its body may only evaluate expressions.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use expr::Context;
+use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, System};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use model::catalog::QualifiedName;
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
+use sql::Parsed;
+
+use crate::evaluator::{Evaluator, SessionFacts, needs_session};
+use crate::host::{Host, Reply};
+use crate::interpreter;
+use crate::runtime::{Notices, Runtime};
+
+const DEEPEST_RECURSION: usize = 500;
+/// A call holds a thread, and nothing tells it that its cursor has been closed.
+const LONGEST_CALL: Duration = Duration::from_secs(60);
+
+thread_local! {
+    /// How many calls this thread is inside, and when the outermost began.
+    static ACTIVE: Cell<Option<(usize, Instant)>> = const { Cell::new(None) };
+}
+
+/// The system's relations and functions, and the users' functions too.
+#[derive(Clone)]
+struct Routines {
+    system: Arc<dyn System>,
+    facts: Arc<SessionFacts>,
+    runtime: Arc<Runtime>,
+    context: Context,
+    tentative: Option<Arc<Notices>>,
+}
+
+/// The same context, in which users' functions can be called.
+pub fn with_routines(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Context {
+    Routines::new(context, facts, runtime, None).context()
+}
+
+impl Evaluator {
+    /// One that leaves to its session whatever it cannot do itself.
+    pub fn tentative(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Arc<Self> {
+        Routines::new(context, facts, runtime, Some(Arc::default())).evaluator()
+    }
+}
+
+impl Routines {
+    fn new(context: Context, facts: SessionFacts, runtime: Arc<Runtime>, tentative: Option<Arc<Notices>>) -> Self {
+        let system = context.system.clone().expect("a statement's context has the system");
+        Self { system, facts: Arc::new(facts), runtime, context, tentative }
+    }
+
+    fn context(&self) -> Context {
+        Context { system: Some(Arc::new(self.clone())), ..self.context.clone() }
+    }
+
+    fn evaluator(&self) -> Arc<Evaluator> {
+        Arc::new(Evaluator::new(self.facts.clone(), self.runtime.clone(), self.context(), self.tentative.clone()))
+    }
+
+    fn interpret(&self, id: ObjectId, element: Option<Type>, arguments: &[Value]) -> Result<Value> {
+        struct Restore(Option<(usize, Instant)>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                ACTIVE.set(self.0);
+            }
+        }
+        let catalog = &self.facts.catalog;
+        let routine = catalog.routine(id).ok_or_else(|| SqlError::internal("a plan calls a function that is gone"))?;
+        if routine.is_security_definer || !routine.settings.is_empty() {
+            return Err(SqlError::unsupported("calling a function with SECURITY DEFINER or SET for each row"));
+        }
+        let (depth, began) = ACTIVE.get().unwrap_or((0, Instant::now()));
+        if depth >= DEEPEST_RECURSION {
+            return Err(interpreter::too_deep());
+        }
+        let _restore = Restore(ACTIVE.replace(Some((depth + 1, began))));
+        let callee = sql::callee_of(catalog, routine, element)?;
+        let mut host = RowHost { evaluator: self.evaluator(), began };
+        let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
+        let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
+        Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
+    }
+}
+
+impl System for Routines {
+    fn relation(&self, name: &QualifiedName) -> Option<&'static Heading> {
+        self.system.relation(name)
+    }
+
+    fn expected_rows(&self, relation: ObjectId) -> f64 {
+        self.system.expected_rows(relation)
+    }
+
+    fn scan<'a>(&'a self, relation: ObjectId, request: &'a Request) -> Pending<'a, Batches<'a>> {
+        self.system.scan(relation, request)
+    }
+
+    fn overloads(&self, name: &str) -> Vec<(FunctionId, &'static Signature)> {
+        self.system.overloads(name)
+    }
+
+    fn prepare(&self, function: FunctionId) -> Pending<'_, ()> {
+        match function {
+            FunctionId::ROUTINE | FunctionId::FAILURE => ready(Ok(())).boxed(),
+            _ => self.system.prepare(function),
+        }
+    }
+
+    fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value> {
+        match (function, args) {
+            (FunctionId::ROUTINE, [Value::Int(id), element, arguments @ ..]) => {
+                let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
+                self.interpret(ObjectId(*id as u32), element, arguments)
+            }
+            (FunctionId::FAILURE, [Value::Text(state), Value::Text(message)]) => {
+                Err(SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message))
+            }
+            _ => self.system.call(function, args),
+        }
+    }
+}
+
+/// It writes nothing, so a subtransaction has nothing to undo.
+struct RowHost {
+    evaluator: Arc<Evaluator>,
+    began: Instant,
+}
+
+impl Host for RowHost {
+    fn runtime(&self) -> &Arc<Runtime> {
+        &self.evaluator.runtime
+    }
+
+    fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {
+        ready(Ok(self.evaluator.clone())).boxed()
+    }
+
+    fn run<'a>(&'a mut self, _: Parsed, _: &'a [(Value, Type)], _: u64) -> BoxFuture<'a, Result<Reply>> {
+        ready(Err(needs_session())).boxed()
+    }
+
+    fn run_text<'a>(&'a mut self, _: &'a str, _: &'a [(Value, Type)], _: u64) -> BoxFuture<'a, Result<Reply>> {
+        ready(Err(needs_session())).boxed()
+    }
+
+    fn begin_subtransaction(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn end_subtransaction(&mut self, _: bool) {}
+
+    fn end_transaction(&mut self, _: bool) -> BoxFuture<'_, Result<()>> {
+        ready(Err(needs_session())).boxed()
+    }
+
+    fn notice(&mut self, notice: &SqlError) {
+        self.evaluator.tentative.as_ref().unwrap_or(&self.evaluator.runtime.notices).push(notice);
+    }
+
+    fn pause(&mut self) -> BoxFuture<'_, Result<()>> {
+        let message = format!("a function that is called for each row may run for {LONGEST_CALL:?} at most");
+        let too_long = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        ready(if self.began.elapsed() < LONGEST_CALL { Ok(()) } else { Err(too_long) }).boxed()
+    }
+}

@@ -1,0 +1,74 @@
+//! Materialized views.
+//!
+//! One is a table that keeps its query. REFRESH fills new storages and then commits a change to the catalog, as
+//! TRUNCATE and INSERT in one transaction would. Readers never wait for it, so CONCURRENTLY changes nothing.
+
+use std::sync::Arc;
+
+use model::catalog::{Distribution, Materialized, Relation, Table, View};
+use model::{Result, SqlError, SqlState};
+
+use super::table::plain_column;
+use crate::binder::Binder;
+use crate::refusal::refuse;
+use crate::relation::wrong_kind;
+use crate::scope::Field;
+use crate::syntax::{CreateTable, TableContent, TableElement, syntax_error};
+use crate::{Statement, WriteVerb};
+
+impl Binder<'_> {
+    pub fn create_materialized_view(&mut self, create: &CreateTable) -> Result<Statement> {
+        const TAG: &str = "CREATE MATERIALIZED VIEW";
+        let TableContent::Query { column_names, query, with_data } = &create.content else {
+            return Err(SqlError::internal("a materialized view has no query"));
+        };
+        let name = self.place(&create.name, false)?;
+        if create.if_not_exists && self.catalog.is_name_taken(&name) {
+            self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
+            return Ok(self.defined(TAG));
+        }
+        let (query, binder, mut fields) = self.define_query(query, column_names)?;
+        if column_names.len() > fields.len() {
+            return Err(syntax_error("too many column names were specified"));
+        }
+        fields.iter_mut().zip(column_names).for_each(|(field, name)| field.name.clone_from(name));
+        let is_temporary = |id| self.catalog.get(id).is_some_and(|relation| relation.name().is_temporary());
+        let is_temporary = create.temporary || name.is_temporary() || query.relations().any(is_temporary);
+        refuse(is_temporary || create.unlogged, "a materialized view that is or reads a temporary or unlogged table")?;
+
+        let column = |field: &Field| {
+            let (ty, second_digits) = binder.declared_type(field.column);
+            TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
+        };
+        let materialized = Some(Materialized { query, is_populated: *with_data });
+        let table = Table { materialized, ..self.table_from_elements(name, &fields.iter().map(column).collect::<Vec<_>>())? };
+        let table = self.create(table, create.distribution.as_ref(), Distribution::Random)?;
+        if *with_data { self.fill(table, WriteVerb::CreateTableAs) } else { Ok(self.defined(TAG)) }
+    }
+
+    pub fn refresh(&mut self, name: &[String], with_data: bool) -> Result<Statement> {
+        let old = self.table(name).map_err(|error| match error.state {
+            SqlState::WRONG_OBJECT_TYPE => SqlError::unsupported("REFRESH of a view"),
+            _ => error,
+        })?;
+        self.require_owner(old.id)?;
+        let mut new = self.emptied(&old);
+        new.materialized.as_mut().ok_or_else(|| SqlError::unsupported("REFRESH of a table"))?.is_populated = with_data;
+        let new = Arc::new(new);
+        self.replace(Relation::Table(old), Relation::Table(new.clone()))?;
+        if with_data { self.fill(new, WriteVerb::Refresh) } else { Ok(self.defined("REFRESH MATERIALIZED VIEW")) }
+    }
+
+    /// The query reads with the rights of the owner, as a view does.
+    fn fill(&mut self, table: Arc<Table>, verb: WriteVerb) -> Result<Statement> {
+        let query = table.materialized.as_ref().ok_or_else(|| wrong_kind(&table.name, "materialized view"))?.query.clone();
+        let view = View { id: table.id, name: table.name.clone(), columns: table.columns.clone(), query };
+        let (plan, fields) = self.expand_view(&Arc::new(view))?;
+        // A function runs with the caller's rights, which its author must not get by way of a REFRESH.
+        if self.calls.has_any && !self.is_owned_by(table.id, &[self.user()]) {
+            return Err(SqlError::unsupported("refreshing another role's materialized view that calls a function")
+                .hint("Use SET ROLE to become its owner first."));
+        }
+        self.store_all(plan, &fields, table, verb)
+    }
+}

@@ -1,0 +1,41 @@
+//! Calls that the session must interpret, and what came of them.
+//!
+//! Binding runs nothing. When it meets a call whose arguments are the same for every row, it returns that as
+//! [`crate::Bound::call`], and makes do with NULL. The session runs the call and binds the statement again with its
+//! result, until no call is left.
+
+use std::sync::Arc;
+
+use model::catalog::Routine;
+use model::{SqlError, Type, Value};
+use plan::logical::Query;
+
+/// A routine, with the types that one call of it has chosen.
+#[derive(Clone, Debug)]
+pub struct Callee {
+    pub routine: Arc<Routine>,
+    /// What `anyelement` stands for.
+    pub element: Option<Type>,
+    /// The columns of its result.
+    pub columns: Vec<(String, Type)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Invocation {
+    pub callee: Callee,
+    /// Gives one row, with a value for each input parameter.
+    pub arguments: Query,
+    /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
+    pub is_made_once: bool,
+    /// For CALL, the position of the argument that stands for each output parameter.
+    pub output_arguments: Vec<Option<usize>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum CallResult {
+    Rows(Arc<Vec<Vec<Value>>>),
+    /// The error is raised only if a row needs the call.
+    Failed(SqlError),
+    /// One call cannot stand for all of them.
+    Varies,
+}

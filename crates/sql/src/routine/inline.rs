@@ -1,0 +1,192 @@
+//! Puts the body of a SQL function in place of its call.
+//!
+//! A body without FROM becomes an expression of the arguments. Any other becomes a subquery, whose first FROM item
+//! computes the arguments. The body's names are looked up with the caller's search path and rights, even in a view.
+
+use std::sync::Arc;
+
+use expr::{Coercion, Column, Expr};
+use model::catalog::{Language, Routine};
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::logical::{JoinKind, Logical};
+
+use super::lookup::Call;
+use super::once;
+use crate::binder::Binder;
+use crate::deferred::Deferred;
+use crate::invocation::Callee;
+use crate::query::Rows;
+use crate::refusal::refuse;
+use crate::scalar::{coerce_or, is_null, not};
+use crate::scope::Clause;
+use crate::syntax::{ast, parse};
+use crate::variables::{Content, NameConflict, Variable, Variables};
+
+/// A body that has been bound. Its outputs have the types of the function's result.
+struct Body {
+    rows: Rows,
+    /// The columns that stand for some of the arguments, with their values.
+    stand_ins: Vec<(Column, Expr)>,
+    /// Whether a strict function is called at all.
+    is_called: Expr,
+}
+
+fn wrong_result(routine: &Routine, detail: String) -> SqlError {
+    let message = format!("return type mismatch in function \"{}\"", routine.name.name);
+    SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message).detail(detail)
+}
+
+/// The body of a function that is one query and nothing more.
+fn single_query(Callee { routine, columns, .. }: &Callee) -> Result<Option<Box<ast::Query>>> {
+    let returns_nothing = matches!(columns.as_slice(), [] | [(_, Type::Void)]);
+    if routine.language != Language::Sql || routine.is_procedure || returns_nothing {
+        return Ok(None);
+    }
+    Ok(<[_; 1]>::try_from(parse(&routine.body)?).ok().and_then(|[only]| only.into_query()))
+}
+
+fn first_row(plan: Logical) -> Logical {
+    if plan.has_at_most_one_row() { plan } else { Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) } }
+}
+
+impl Binder<'_> {
+    pub(super) fn inline_value(&mut self, call: &Call) -> Result<Option<Expr>> {
+        let allows_subqueries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
+        let Some(query) = self.inlinable(call)? else { return Ok(None) };
+        let has_from = !matches!(&query.body, ast::Body::Select(select) if select.from.is_empty());
+        if has_from && !allows_subqueries {
+            return Ok(None);
+        }
+        let mut body = self.body(call, &query)?;
+        if body.rows.plan == Logical::unit() && !self.has_deferred(&body.rows.outputs[0].1) {
+            let (_, mut value) = body.rows.outputs.remove(0);
+            if body.is_called != Expr::TRUE {
+                let otherwise = Box::new(Expr::null(value.ty()));
+                value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
+            }
+            return self.substitute(value, body.stand_ins).map(Some);
+        }
+        self.check_subquery_is_allowed()?;
+        let (plan, columns) = self.as_subquery(call, body)?;
+        let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
+        let plan = Box::new(plan.project(vec![(value, columns[0].into())]));
+        self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
+        Ok(Some(value.into()))
+    }
+
+    pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
+        let Some(query) = self.inlinable(call)? else { return Ok(None) };
+        self.count_join()?;
+        let body = self.body(call, &query)?;
+        let (plan, columns) = self.as_subquery(call, body)?;
+        Ok(Some(match call.callee.routine.returns_set {
+            true => (plan, columns),
+            false => (Logical::unit().join(JoinKind::Left, plan, Expr::TRUE), columns),
+        }))
+    }
+
+    /// Fails if a function that is one query could not be inlined.
+    pub fn check_body(&self, callee: Callee) -> Result<()> {
+        let Some(query) = single_query(&callee)? else { return Ok(()) };
+        let mut binder = self.describing();
+        let mut arguments = Vec::new();
+        for parameter in callee.routine.inputs() {
+            arguments.push(binder.columns.add(&parameter.name, parameter.ty.given(None)?).into());
+        }
+        binder.body(&Call { callee, arguments, is_made_once: false, output_arguments: Vec::new() }, &query).map(drop)
+    }
+
+    fn inlinable(&self, Call { callee, .. }: &Call) -> Result<Option<Box<ast::Query>>> {
+        let routine = &callee.routine;
+        let needs_its_own_session = routine.is_security_definer || !routine.settings.is_empty();
+        // A definition keeps only the call, and a recursion ends only when it is run.
+        if needs_its_own_session || self.recorder.is_some() || self.calls.inlining.contains(&routine.id) {
+            return Ok(None);
+        }
+        single_query(callee)
+    }
+
+    fn body(&mut self, call: &Call, query: &ast::Query) -> Result<Body> {
+        let routine = &call.callee.routine;
+        let mut stand_ins = Vec::new();
+        let mut conditions = Vec::new();
+        let mut list = Vec::new();
+        for (parameter, argument) in routine.inputs().zip(&call.arguments) {
+            let mut value = self.copy_of(argument)?;
+            let is_constant = value.columns().is_empty() && !value.is_volatile();
+            if !is_constant && (value.as_column().is_none() || self.has_deferred(&value)) {
+                let column = self.columns.add(&parameter.name, value.ty());
+                stand_ins.push((column, std::mem::replace(&mut value, column.into())));
+            }
+            if routine.is_strict && !matches!(&value, Expr::Literal(literal, _) if *literal != Value::Null) {
+                conditions.push(not(is_null(value.clone())));
+            }
+            let label = Some(routine.name.name.clone());
+            list.push(Variable { name: parameter.name.clone(), label, content: Content::Scalar(value) });
+        }
+        let variables = Arc::new(Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn });
+        let mut made_once = Default::default();
+        if call.is_made_once && conditions.is_empty() {
+            once::in_query(query, &mut made_once);
+        }
+        let outer = (
+            std::mem::replace(&mut self.calls.variables, variables),
+            std::mem::replace(&mut self.calls.made_once, made_once),
+            std::mem::take(&mut self.views),
+        );
+        self.calls.inlining.push(routine.id);
+        let rows = self.apart(|binder| binder.query(query));
+        self.calls.inlining.pop();
+        (self.calls.variables, self.calls.made_once, self.views) = outer;
+
+        let mut rows = rows?;
+        if rows.outputs.len() != call.callee.columns.len() {
+            let counts = format!("{} columns, not {}", rows.outputs.len(), call.callee.columns.len());
+            return Err(wrong_result(routine, format!("Its final statement returns {counts}.")));
+        }
+        for ((_, output), (_, ty)) in rows.outputs.iter_mut().zip(&call.callee.columns) {
+            let mismatch = |from| wrong_result(routine, format!("Its final statement returns {from} instead of {ty}."));
+            let value = crate::scalar::resolve_unknown(std::mem::replace(output, Expr::TRUE))?;
+            *output = coerce_or(value, *ty, Coercion::Assignment, mismatch)?;
+        }
+        Ok(Body { rows, stand_ins, is_called: Expr::all(conditions) })
+    }
+
+    fn substitute(&mut self, mut value: Expr, stand_ins: Vec<(Column, Expr)>) -> Result<Expr> {
+        let arguments: Vec<_> = stand_ins.into_iter().map(|(column, it)| (column, self.evaluated_once(it))).collect();
+        let mut outcome = Ok(());
+        value.replace(&mut |part| {
+            let (_, argument) = arguments.iter().find(|(column, _)| part.as_column() == Some(*column))?;
+            outcome.as_ref().ok()?;
+            self.copy_of(argument).map_err(|error| outcome = Err(error)).ok()
+        });
+        outcome.and_then(|()| check_depth(&value, 0)).map(|()| value)
+    }
+
+    fn as_subquery(&mut self, call: &Call, body: Body) -> Result<(Logical, Vec<Column>)> {
+        let Body { rows, stand_ins, is_called } = body;
+        let outputs = rows.outputs.iter().map(|(name, output)| (name.as_str(), output.clone()));
+        let (mut plan, columns) = self.project(rows.plan, outputs)?;
+        if !call.callee.routine.returns_set {
+            plan = first_row(plan);
+        }
+        if !stand_ins.is_empty() || is_called != Expr::TRUE {
+            let arguments = self.attach(Logical::unit(), stand_ins.iter().map(|(_, value)| value))?;
+            plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);
+        }
+        // A subquery is computed once for all the rows that have equal arguments.
+        refuse(plan.is_volatile() && !call.is_made_once, "calling a function that is a volatile query for each row")?;
+        // The arguments' own columns may be among the outputs, and each column is made in one place.
+        let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
+        let columns = renamed.iter().map(|(column, _)| *column).collect();
+        Ok((plan.project(renamed), columns))
+    }
+}
+
+/// Nested calls stack their bodies, so the result can be deeper than anything that was written.
+fn check_depth(expr: &Expr, depth: usize) -> Result<()> {
+    if depth > ast::MAX_DEPTH {
+        return Err(crate::syntax::too_complex());
+    }
+    expr.children().into_iter().try_for_each(|child| check_depth(child, depth + 1))
+}

@@ -1,0 +1,155 @@
+//! Calls that are not inlined.
+//!
+//! One whose arguments are the same for every row is made by the session before the statement runs, as
+//! [`crate::invocation`] tells, and may run any statement. Any other is made for each row, on the coordinator, and may
+//! only evaluate expressions.
+
+use std::sync::Arc;
+
+use expr::system::{FunctionId, SystemFunction};
+use expr::{Column, Expr};
+use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
+use model::{ObjectId, Result, SqlError, Type, Value};
+use plan::logical::{Logical, Query};
+
+use super::lookup::{Call, callee_of};
+use crate::Statement;
+use crate::binder::Binder;
+use crate::invocation::{CallResult, Invocation};
+
+fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
+    Expr::SystemFunctionCall { function: Box::new(SystemFunction { id, name: name.to_owned(), is_volatile }), args, ty }
+}
+
+fn failure(name: &str, error: &SqlError, ty: Type) -> Expr {
+    let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
+    system_call(FunctionId::FAILURE, name, false, vec![text(error.state.as_str()), text(&error.message)], ty)
+}
+
+fn for_each_row(Call { callee, arguments, .. }: Call) -> Expr {
+    let routine = &callee.routine;
+    let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
+    let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid))].into_iter().chain(arguments).collect();
+    let is_volatile = routine.volatility == Volatility::Volatile;
+    system_call(FunctionId::ROUTINE, &routine.name.name, is_volatile, args, callee.columns[0].1)
+}
+
+fn needs_constant_arguments(call: &Call) -> SqlError {
+    SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
+        "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
+         If it has effects, it must be the first item of FROM.",
+    )
+}
+
+impl Binder<'_> {
+    pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
+        let ty = call.callee.columns[0].1;
+        Ok(match self.result_of(&call)? {
+            CallResult::Rows(rows) => Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty),
+            CallResult::Failed(error) => failure(&call.callee.routine.name.name, &error, ty),
+            CallResult::Varies => for_each_row(call),
+        })
+    }
+
+    /// A call in the select list of a function that returns a set.
+    pub(super) fn interpreted_set(&mut self, call: Call) -> Result<Expr> {
+        let ty = expr::array_type(call.callee.columns[0].1)?;
+        let array = match self.result_of(&call)? {
+            CallResult::Rows(rows) => {
+                let elements: Vec<_> = rows.iter().map(|row| row[0].clone()).collect();
+                Expr::Literal(expr::array_value(ty, &elements), ty)
+            }
+            CallResult::Failed(error) => failure(&call.callee.routine.name.name, &error, ty),
+            CallResult::Varies if self.recorder.is_some() && self.has_constant_arguments(&call) => Expr::null(ty),
+            CallResult::Varies => return Err(needs_constant_arguments(&call)),
+        };
+        self.set_in_select_list("unnest", vec![array])
+    }
+
+    /// The last column numbers the rows.
+    pub(super) fn interpreted_rows(&mut self, call: Call) -> Result<(Logical, Vec<Column>)> {
+        let types = || call.callee.columns.iter().map(|(_, ty)| *ty).chain([Type::Int8]);
+        let routine = &call.callee.routine;
+        let mut condition = Expr::TRUE;
+        let rows: Vec<Vec<Expr>> = match self.result_of(&call)? {
+            CallResult::Rows(rows) => {
+                let literals = |(row, number): (&Vec<Value>, i128)| {
+                    let values = row.iter().cloned().chain([Value::Int(number)]);
+                    memory::checkpoint();
+                    values.zip(types()).map(|(value, ty)| Expr::Literal(value, ty)).collect()
+                };
+                rows.iter().zip(1..).map(literals).collect()
+            }
+            CallResult::Failed(error) => {
+                condition = failure(&routine.name.name, &error, Type::Bool);
+                vec![types().map(Expr::null).collect()]
+            }
+            CallResult::Varies if self.recorder.is_some() => Vec::new(),
+            CallResult::Varies if !routine.returns_set && call.callee.columns.len() == 1 => {
+                return self.project(Logical::unit(), [("value", for_each_row(call)), ("ordinality", Expr::bigint(1))]);
+            }
+            CallResult::Varies => return Err(needs_constant_arguments(&call)),
+        };
+        let names = call.callee.columns.iter().map(|(name, _)| name.as_str()).chain(["ordinality"]);
+        let columns: Vec<_> = names.zip(types()).map(|(name, ty)| self.columns.add(name, ty)).collect();
+        Ok((Logical::Values { columns: columns.clone(), rows }.filter(condition), columns))
+    }
+
+    /// DO.
+    pub fn anonymous_block(&mut self, body: &Arc<str>) -> Result<Statement> {
+        let routine = Arc::new(Routine {
+            id: ObjectId::default(),
+            name: QualifiedName { schema: String::new(), name: "inline_code_block".to_owned() },
+            parameters: Vec::new(),
+            returns: Returns::Outputs,
+            returns_set: false,
+            is_procedure: true,
+            language: Language::PlPgSql,
+            body: body.clone(),
+            volatility: Volatility::Volatile,
+            is_strict: false,
+            is_security_definer: false,
+            settings: Vec::new(),
+        });
+        let callee = callee_of(&self.catalog, &routine, None)?;
+        let call = Call { callee, arguments: Vec::new(), is_made_once: true, output_arguments: Vec::new() };
+        Ok(Statement::Call(Box::new(self.invocation(call)?)))
+    }
+
+    fn has_constant_arguments(&self, call: &Call) -> bool {
+        call.arguments.iter().all(|argument| {
+            // A subquery would be run apart from the statement's WITH.
+            let needed = self.columns_needed_by(argument);
+            needed.iter().all(|id| self.deferred.contains_key(id) && self.ctes.is_empty())
+                && (call.is_made_once || !argument.is_volatile())
+        })
+    }
+
+    /// While the result is not known, there are no rows.
+    fn result_of(&mut self, call: &Call) -> Result<CallResult> {
+        if self.recorder.is_some() || !self.environment.runs_calls() || !self.has_constant_arguments(call) {
+            return Ok(CallResult::Varies);
+        }
+        if let Some(result) = self.calls.results.pop() {
+            return Ok(result);
+        }
+        if self.calls.pending.is_none() && !self.is_describing() {
+            let Call { callee, arguments, is_made_once, .. } = call;
+            let (callee, arguments) = (callee.clone(), arguments.clone());
+            let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };
+            // The arguments' subqueries may be needed again, if the call turns out to vary.
+            let deferred = self.deferred.clone();
+            self.calls.pending = Some(self.invocation(call)?);
+            self.deferred = deferred;
+        }
+        Ok(CallResult::Rows(Arc::default()))
+    }
+
+    pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
+        let Call { callee, arguments, is_made_once, output_arguments } = call;
+        let (root, columns) = self.project(Logical::unit(), arguments.into_iter().map(|value| ("argument", value)))?;
+        let outputs = columns.into_iter().map(|column| (String::new(), column)).collect();
+        let arguments = Query { root, outputs, columns: self.columns.clone() };
+        Ok(Invocation { callee, arguments, is_made_once, output_arguments })
+    }
+}

@@ -1,0 +1,255 @@
+//! Which routine a call means, and the types of its arguments and its result.
+
+use std::sync::Arc;
+
+use expr::{Coercion, Expr};
+use itertools::Itertools;
+use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
+use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
+
+use crate::binder::{Binder, Parameters};
+use crate::invocation::Callee;
+use crate::relation::no_such_relation;
+use crate::scalar::{no_such_function, round_time};
+use crate::syntax::{ast, syntax_error};
+use crate::Environment;
+
+pub(super) enum Resolved {
+    BuiltIn(Expr),
+    Routine(Call),
+}
+
+pub(super) struct Call {
+    pub callee: Callee,
+    /// One for each input parameter, of its type.
+    pub arguments: Vec<Expr>,
+    pub is_made_once: bool,
+    pub output_arguments: Vec<Option<usize>>,
+}
+
+/// A routine that can take a call's arguments.
+struct Candidate {
+    routine: Arc<Routine>,
+    /// The position of its schema in the search path.
+    place: usize,
+    /// The position of the parameter that takes each argument.
+    positions: Vec<usize>,
+    element: Option<Type>,
+}
+
+/// The type of a variable.
+#[derive(Clone, Copy)]
+pub struct DeclaredType {
+    pub ty: Type,
+    pub second_digits: Option<u8>,
+}
+
+impl DeclaredType {
+    pub fn plain(ty: Type) -> Self {
+        Self { ty, second_digits: None }
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        crate::syntax::parse_named_type(text).map(|named| Self { ty: named.ty, second_digits: named.second_digits })
+    }
+
+    /// Casts as an assignment does.
+    pub fn assign(self, value: Expr) -> Result<Expr> {
+        round_time(expr::coerce(value, self.ty, Coercion::Assignment)?, self.second_digits)
+    }
+}
+
+/// The columns of a table or view, for `%TYPE` and `%ROWTYPE`.
+pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Vec<(String, DeclaredType)>> {
+    let binder = Binder::new(environment, Parameters::Values(&[]));
+    let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
+    let declared = |it: &TableColumn| (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits });
+    Ok(relation.columns().iter().map(declared).collect())
+}
+
+/// A column has an empty name if it is to be named after the function.
+pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type>) -> Result<Callee> {
+    let is_row = routine.is_procedure || routine.outputs().count() > 1;
+    let output = |(number, parameter): (usize, &Parameter)| {
+        let name = if is_row && parameter.name.is_empty() { format!("column{number}") } else { parameter.name.clone() };
+        Ok((name, parameter.ty.given(element)?))
+    };
+    let columns = match routine.returns {
+        Returns::Value(ty) => vec![(String::new(), ty.given(element)?)],
+        Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
+        Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
+    };
+    Ok(Callee { routine: routine.clone(), element, columns })
+}
+
+/// A parameter as a column, so that its default is stored and bound as a column's is.
+pub(crate) fn as_column(parameter: &Parameter, ty: Type) -> TableColumn {
+    TableColumn {
+        number: ColumnNumber(0),
+        name: parameter.name.clone(),
+        ty,
+        second_digits: None,
+        not_null: false,
+        default: parameter.default.clone(),
+        missing: Value::Null,
+    }
+}
+
+impl Candidate {
+    fn of(routine: Arc<Routine>, place: usize, names: &[Option<&str>], types: &[Type]) -> Option<Self> {
+        // CALL has an argument for each output parameter too.
+        let is_passed = |position: &usize| routine.is_procedure || routine.parameters[*position].is_input();
+        let passed: Vec<_> = (0..routine.parameters.len()).filter(is_passed).collect();
+        let position_of = |(argument, name): (usize, &Option<&str>)| match name {
+            Some(name) => passed.iter().copied().find(|position| routine.parameters[*position].name == *name),
+            None => passed.get(argument).copied(),
+        };
+        let positions: Vec<_> = names.iter().enumerate().map(position_of).collect::<Option<_>>()?;
+        let is_supplied = |position: &usize| positions.contains(position) || routine.parameters[*position].is_optional;
+        if !positions.iter().all_unique() || !passed.iter().all(is_supplied) {
+            return None;
+        }
+        let mut element = None;
+        for (&position, ty) in positions.iter().zip(types).filter(|(_, ty)| **ty != Type::Unknown) {
+            let chosen = match routine.parameters[position].ty {
+                SignatureType::Exact(parameter) if expr::is_passable(*ty, parameter) => continue,
+                SignatureType::Exact(_) => return None,
+                SignatureType::AnyElement => ty.unconstrained(),
+                SignatureType::AnyArray => ty.element()?.unconstrained(),
+            };
+            if *element.get_or_insert(chosen) != chosen {
+                return None;
+            }
+        }
+        Some(Self { routine, place, positions, element })
+    }
+
+    /// The type that it wants for an argument, which is `Unknown` if it is polymorphic.
+    fn wanted(&self, argument: usize) -> Type {
+        match self.routine.parameters[self.positions[argument]].ty {
+            SignatureType::Exact(ty) => ty,
+            SignatureType::AnyElement | SignatureType::AnyArray => Type::Unknown,
+        }
+    }
+
+    fn exact_matches(&self, types: &[Type]) -> usize {
+        let is_exact = |(argument, ty): &(usize, &Type)| is_exact(**ty, self.wanted(*argument));
+        types.iter().enumerate().filter(is_exact).count()
+    }
+}
+
+fn is_exact(argument: Type, parameter: Type) -> bool {
+    argument != Type::Unknown && argument.oid() == parameter.oid()
+}
+
+fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result<Option<Candidate>> {
+    let wanted = |candidate: &Candidate| (0..types.len()).map(|argument| candidate.wanted(argument)).collect_vec();
+    let all: Vec<_> = candidates.iter().map(|candidate| (wanted(candidate), candidate.place)).collect();
+    candidates.retain(|it| !all.iter().any(|(other, place)| *place < it.place && *other == wanted(it)));
+    let most = candidates.iter().map(|candidate| candidate.exact_matches(types)).max();
+    candidates.retain(|candidate| Some(candidate.exact_matches(types)) == most);
+    expr::keep_best_overloads(&mut candidates, types, Candidate::wanted);
+    if candidates.len() > 1 {
+        let message = format!("function {name}({}) is not unique", types.iter().join(", "));
+        return Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message).hint("You might need to add explicit type casts."));
+    }
+    Ok(candidates.pop())
+}
+
+/// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
+fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
+    let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(Expr::ty).collect() } else { Vec::new() };
+    let pairs = || types.iter().zip(&taken);
+    if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count() == types.len() {
+        return Ok(false);
+    }
+    let built_in_matches = pairs().filter(|(ty, taken)| is_exact(**ty, **taken)).count();
+    match candidate.exact_matches(types).cmp(&built_in_matches) {
+        std::cmp::Ordering::Equal => Err(SqlError::unsupported(format!("choosing between a built-in {name} and a user's"))
+            .hint("Cast the arguments, or write the schema of the user's function.")),
+        order => Ok(order.is_gt()),
+    }
+}
+
+impl Binder<'_> {
+    /// The routines that a name may mean, each with the position of its schema in the search path.
+    pub fn candidate_routines(&self, name: &str) -> Result<Vec<(Arc<Routine>, usize)>> {
+        let parts: Vec<_> = name.split('.').collect();
+        let mut namesakes = self.catalog.routines_named(parts[parts.len() - 1]).peekable();
+        // A stored definition qualifies each call of a user's function.
+        if namesakes.peek().is_none() || parts.len() == 1 && self.is_in_stored_text() {
+            return Ok(Vec::new());
+        }
+        let path: Vec<_> = self.candidates(&parts.into_iter().map(str::to_owned).collect_vec())?.collect();
+        let placed = |it: &Arc<Routine>| Some((it.clone(), path.iter().position(|name| *name == it.name)?));
+        Ok(namesakes.filter_map(placed).collect())
+    }
+
+    pub(super) fn resolve_call(&mut self, name: &str, args: &[ast::Expr], is_procedure: bool) -> Result<Resolved> {
+        let mut names = Vec::new();
+        let mut values = Vec::new();
+        for arg in args {
+            let (name, value) = match arg {
+                ast::Expr::NamedArgument(name, value) => (Some(name.as_str()), &**value),
+                _ if names.iter().any(Option::is_some) => {
+                    return Err(syntax_error("positional argument cannot follow named argument"));
+                }
+                _ => (None, arg),
+            };
+            names.push(name);
+            values.push(self.scalar(value)?);
+        }
+        let types: Vec<_> = values.iter().map(Expr::ty).collect();
+        let candidates = self.candidate_routines(name)?.into_iter();
+        let candidates = candidates.filter_map(|(routine, place)| Candidate::of(routine, place, &names, &types));
+        let best = best_of(name, candidates.collect(), &types);
+        if !name.contains('.') && names.iter().all(Option::is_none) {
+            match (self.scalar_function(name, values.clone()), &best) {
+                (Ok(built_in), Ok(Some(best))) if beats_built_in(best, &built_in, name, &types)? => {}
+                (Ok(built_in), _) => return Ok(Resolved::BuiltIn(built_in)),
+                (Err(error), Ok(None)) if !is_procedure => return Err(error),
+                (Err(_), _) => {}
+            }
+        }
+        let best = best?.ok_or_else(|| no_such_function(name, &values))?;
+        let routine = &best.routine;
+        if routine.is_procedure != is_procedure {
+            let message = format!("{} is {}a procedure", routine.signature(), if is_procedure { "not " } else { "" });
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        if self.denial.is_none() {
+            self.denial = self.require(routine.id, Privileges::EXECUTE).err();
+        }
+        self.calls.has_any = true;
+        let call = self.pass_arguments(&best, values)?;
+        if let Some(recorder) = &mut self.recorder {
+            let wanted = (0..types.len()).map(|argument| best.wanted(argument));
+            let casts = wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
+            recorder.routines.insert(name.as_ptr(), (routine.id, casts.collect()));
+        }
+        Ok(Resolved::Routine(Call { is_made_once: self.calls.made_once.contains(&name.as_ptr()), ..call }))
+    }
+
+    fn pass_arguments(&mut self, Candidate { routine, positions, element, .. }: &Candidate, values: Vec<Expr>) -> Result<Call> {
+        let mut values: Vec<_> = values.into_iter().map(Some).collect();
+        let mut arguments = Vec::new();
+        let mut output_arguments = Vec::new();
+        for (position, parameter) in routine.parameters.iter().enumerate() {
+            let argument = positions.iter().position(|taker| *taker == position);
+            output_arguments.extend(parameter.is_output().then_some(argument));
+            if parameter.is_input() {
+                let ty = parameter.ty.given(*element)?;
+                let mut value = match argument.and_then(|argument| values[argument].take()) {
+                    Some(value) => expr::coerce(value, ty, Coercion::Implicit)?,
+                    None if self.recorder.is_some() => Expr::null(ty),
+                    None => self.default_of(&as_column(parameter, ty))?,
+                };
+                self.record_operand(&mut value)?;
+                self.infer_from(&value);
+                arguments.push(value);
+            }
+        }
+        let callee = callee_of(&self.catalog, routine, *element)?;
+        Ok(Call { callee, arguments, is_made_once: false, output_arguments })
+    }
+}

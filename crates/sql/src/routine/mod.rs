@@ -1,0 +1,134 @@
+//! Calls of the functions and procedures that users define.
+//!
+//! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
+//! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
+
+mod inline;
+mod interpreted;
+mod lookup;
+mod once;
+
+use std::collections::HashSet;
+
+use expr::Expr;
+pub(crate) use lookup::as_column;
+pub use lookup::{DeclaredType, callee_of, column_types};
+use model::catalog::Returns;
+use model::{ObjectId, Result, SqlError, SqlState};
+pub(crate) use once::calls_made_once;
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+use crate::invocation::{CallResult, Invocation};
+use crate::refusal::refuse;
+use crate::scope::{Clause, Field, Source};
+use crate::syntax::ast;
+use crate::variables::NameConflict;
+use crate::{Statement, Variables};
+
+/// What the binder keeps about the routines in one statement.
+#[derive(Default)]
+pub(crate) struct Calls {
+    pub variables: std::sync::Arc<Variables>,
+    /// The calls that PostgreSQL would make exactly once, by the addresses of their names.
+    pub made_once: HashSet<*const u8>,
+    /// The results that the session has given and that no call has taken yet, last first.
+    pub results: Vec<CallResult>,
+    /// The first call that has no result.
+    pub pending: Option<Invocation>,
+    /// The functions that are being inlined, outermost first.
+    pub inlining: Vec<ObjectId>,
+    pub has_any: bool,
+}
+
+impl Binder<'_> {
+    /// Binds a call in an expression, unless it is of a built-in function.
+    pub fn user_function(&mut self, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
+        if self.candidate_routines(name)?.is_empty() {
+            return Ok(None);
+        }
+        let call = match self.resolve_call(name, args, false)? {
+            lookup::Resolved::BuiltIn(value) => return Ok(Some(value)),
+            lookup::Resolved::Routine(call) => call,
+        };
+        let returns_row = matches!(call.callee.routine.returns, Returns::Row(_)) || call.callee.columns.len() > 1;
+        refuse(returns_row, "calling a function that returns rows of several columns outside FROM")?;
+        if call.callee.routine.returns_set {
+            return self.interpreted_set(call).map(Some);
+        }
+        match self.inline_value(&call)? {
+            Some(value) => Ok(Some(value)),
+            None => self.interpreted_value(call).map(Some),
+        }
+    }
+
+    /// Binds a call in FROM, unless it is of a built-in function.
+    pub fn user_table_function(
+        &mut self,
+        name: &str,
+        args: &[ast::Expr],
+        with_ordinality: bool,
+        alias: Option<&ast::Alias>,
+    ) -> Result<Option<(Logical, Source)>> {
+        if self.candidate_routines(name)?.is_empty() {
+            return Ok(None);
+        }
+        let own_name = name.rsplit('.').next().unwrap_or(name);
+        let value_name = alias.map_or(own_name, |alias| &alias.name);
+        let (plan, columns, mut names) = match self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))? {
+            lookup::Resolved::BuiltIn(value) => {
+                let (plan, columns) = self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
+                (plan, columns, vec![value_name.to_owned()])
+            }
+            lookup::Resolved::Routine(call) => {
+                let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
+                let names = call.callee.columns.iter().map(named).collect();
+                let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
+                let (plan, columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                (plan, columns, names)
+            }
+        };
+        names.extend(with_ordinality.then(|| "ordinality".to_owned()));
+        let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
+        Ok(Some((plan, Source { name: vec![own_name.to_owned()], ..Source::anonymous(fields) })))
+    }
+
+    pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
+        self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
+            let lookup::Resolved::Routine(call) = binder.resolve_call(&call.name, &call.args, true)? else {
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
+            };
+            let call = lookup::Call { is_made_once: true, ..call };
+            Ok(Statement::Call(Box::new(binder.invocation(call)?)))
+        })
+    }
+
+    /// The value of a name that is a column's, a variable's, or both.
+    pub fn column_or_variable(&mut self, name: &[String]) -> Result<Expr> {
+        let (last, qualifier) = name.split_last().expect("a name has a part");
+        let variables = self.calls.variables.clone();
+        let Some((position, rest)) = variables.find(name).filter(|_| !self.is_in_stored_text()) else {
+            return self.column(qualifier, last).map(Expr::Column);
+        };
+        if variables.on_conflict != NameConflict::UseVariable {
+            match self.column(qualifier, last) {
+                Err(error) if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) => {}
+                Ok(_) if variables.on_conflict == NameConflict::Error => {
+                    let message = format!("column reference \"{}\" is ambiguous", name.join("."));
+                    return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)
+                        .detail("It could refer to either a PL/pgSQL variable or a table column."));
+                }
+                column => return column.map(Expr::Column),
+            }
+        }
+        self.copy_of(variables.value(position, rest)?)
+    }
+
+    /// The fields of `name.*`, if that is a record.
+    pub fn record_fields(&self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
+        match self.calls.variables.find(name).filter(|_| !self.is_in_stored_text() && self.source(name).is_err()) {
+            Some((position, [])) => Ok(Some(self.calls.variables.fields(position)?.to_vec())),
+            _ => Ok(None),
+        }
+    }
+}

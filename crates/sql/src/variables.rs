@@ -1,0 +1,83 @@
+//! The parameters and variables that the statements of a routine may name.
+
+use expr::Expr;
+use model::{Result, SqlError, SqlState};
+
+#[derive(Clone, Default)]
+pub struct Variables {
+    /// Outermost first, so a later one hides an earlier one of its name.
+    pub list: Vec<Variable>,
+    /// How many of the first are also known as `$1`, `$2` and so on.
+    pub numbered: usize,
+    pub on_conflict: NameConflict,
+}
+
+#[derive(Clone)]
+pub struct Variable {
+    pub name: String,
+    /// The name of its routine or the label of its block, which may qualify it.
+    pub label: Option<String>,
+    pub content: Content,
+}
+
+#[derive(Clone)]
+pub enum Content {
+    /// A literal; or, in a function that is being inlined, what stands for an argument.
+    Scalar(Expr),
+    /// A record has no fields until it is given a row.
+    Record(Option<Vec<(String, Expr)>>),
+    /// Another name for the variable at this position.
+    Alias(usize),
+}
+
+/// What a name means if it is both a column's and a variable's.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum NameConflict {
+    #[default]
+    Error,
+    UseColumn,
+    UseVariable,
+}
+
+impl Variables {
+    /// The position of the variable that a dotted name begins with, and the rest of the name.
+    pub fn find<'n>(&self, name: &'n [String]) -> Option<(usize, &'n [String])> {
+        self.list.iter().enumerate().rev().find_map(|(position, variable)| {
+            let position = self.follow(position);
+            let most_fields = usize::from(matches!(self.list[position].content, Content::Record(_)));
+            let unqualified = name.strip_prefix(variable.label.as_slice()).filter(|_| variable.label.is_some());
+            let rests = [Some(name), unqualified].map(|name| name?.strip_prefix(std::slice::from_ref(&variable.name)));
+            Some((position, rests.into_iter().flatten().find(|rest| rest.len() <= most_fields)?))
+        })
+    }
+
+    fn follow(&self, position: usize) -> usize {
+        if let Content::Alias(original) = self.list[position].content { original } else { position }
+    }
+
+    /// The fields of the record at a position.
+    pub fn fields(&self, position: usize) -> Result<&[(String, Expr)]> {
+        let Variable { name, content, .. } = &self.list[position];
+        let Content::Record(Some(fields)) = content else {
+            let message = format!("record \"{name}\" is not assigned yet");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        };
+        Ok(fields)
+    }
+
+    pub fn field_position(&self, position: usize, field: &str) -> Result<usize> {
+        self.fields(position)?.iter().position(|(name, _)| name == field).ok_or_else(|| {
+            let message = format!("record \"{}\" has no field \"{field}\"", self.list[position].name);
+            SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+    }
+
+    /// The value of what [`Variables::find`] found.
+    pub fn value(&self, position: usize, rest: &[String]) -> Result<&Expr> {
+        match (&self.list[position].content, rest) {
+            (Content::Scalar(value), _) => Ok(value),
+            (_, [field]) => Ok(&self.fields(position)?[self.field_position(position, field)?].1),
+            _ => Err(SqlError::unsupported("a whole record as a value")),
+        }
+    }
+}
