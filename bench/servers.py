@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import tempfile
 from collections import defaultdict
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 RELEASE_BUILD = Path(__file__).resolve().parent.parent / "target/release/ledgerline"
@@ -58,6 +58,14 @@ def peak_bytes(pid):
     except OSError:
         return None
     return found and int(found[1]) << 10
+
+
+def pin(pids, cores):
+    """Threads and processes that start later inherit this."""
+    for pid in pids:
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
 
 
 def add_cluster_options(parser):

@@ -25,6 +25,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
 import servers
+from servers import pin
 
 QUOTA_PERIOD_MICROSECONDS = 10_000
 SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
@@ -32,14 +33,6 @@ SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
 
 def pids_on(cluster, host):
     return [process["pid"] for process in cluster.status()["processes"] if process["host"] == host and process["pid"]]
-
-
-def pin(pids, cores):
-    """Threads and processes that start later inherit this."""
-    for pid in pids:
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), cores)
 
 
 @contextmanager

@@ -16,6 +16,7 @@ use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
 use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
+use tokio::time::timeout;
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -225,11 +226,15 @@ impl Leader {
     async fn cluster_status(&self) -> Result<ClusterStatus> {
         let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
-        let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
+        let if_answering = async |peer| timeout(ROLL_CALL_PATIENCE, self.log.term_of(peer)).await.ok()?.map(|_| peer);
+        let standbys = join_all(peers.others().map(if_answering));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
         let mut roster = self.roster();
-        for copy in &mut roster.copies {
-            copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+        // While the whole cluster is running late, missing the roll call says nothing about a copy.
+        if self.heartbeats.patience().is_ordinary() {
+            for copy in &mut roster.copies {
+                copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+            }
         }
         let standbys = standbys.into_iter().flatten().collect();
         let state = &self.applied().state;

@@ -9,13 +9,14 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use model::call::Call;
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, MemberHosts, Outage,
-    Place, ReadBalancer, Report, Watermark, WriteGate,
+    Patience, Place, ReadBalancer, Report, Watermark, WriteGate,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -37,6 +38,8 @@ pub struct HeartbeatDriver {
     detector: Mutex<FailureDetector>,
     pub gate: Mutex<WriteGate>,
     pub balancer: Mutex<ReadBalancer>,
+    /// The hosts that reads should avoid, as of the last decision.
+    pub suspects: watch::Sender<BTreeSet<HostId>>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
 }
 
@@ -56,16 +59,25 @@ impl HeartbeatDriver {
             detector: Mutex::default(),
             gate: Mutex::default(),
             balancer: Mutex::default(),
+            suspects: watch::Sender::default(),
             contacts: Mutex::default(),
         }
     }
 
-    pub fn start_clock(&self) {
+    /// `silent_host` is that of the leader whose silence led to this one's election.
+    pub fn start_clock(&self, silent_host: Option<HostId>) {
+        if let Some(host) = silent_host {
+            self.detector.lock().note_silent_at_election(host);
+        }
         self.started_at.get_or_init(Instant::now);
     }
 
+    pub fn patience(&self) -> Patience {
+        self.detector.lock().patience()
+    }
+
     pub fn has_only_just_begun(&self) -> bool {
-        self.now() < SETTLING_TIME
+        self.now() < self.patience().stretch(SETTLING_TIME)
     }
 
     pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
@@ -129,6 +141,21 @@ impl HeartbeatDriver {
         began
     }
 
+    async fn call_times_out(&self, asked_at: Instant) {
+        sleep(CALL_TIMEOUT).await;
+        // The cluster may have begun to run late since the call was made.
+        tokio::time::sleep_until(asked_at + self.patience().stretch(CALL_TIMEOUT)).await;
+    }
+
+    fn publish_suspects(&self) {
+        let suspects = self.detector.lock().suspects(self.now());
+        if *self.suspects.borrow() != suspects {
+            let patience = self.patience();
+            tracing::info!(?suspects, ?patience, "the hosts that reads avoid have changed");
+            self.suspects.send_replace(suspects);
+        }
+    }
+
     /// The time as the failure detector and the gate count it.
     pub fn now(&self) -> Duration {
         self.started_at.get().map_or(Duration::ZERO, Instant::elapsed)
@@ -187,8 +214,12 @@ impl Leader {
         loop {
             let asked_at = Instant::now();
             let heartbeat = self.heartbeat_for(segment, place);
-            let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &heartbeat)).await;
-            let report = report.ok().and_then(Result::ok);
+            let network = &self.log.peers.network;
+            let report = tokio::select! {
+                biased;
+                report = network.call(&address, &heartbeat) => report.ok(),
+                () = heartbeats.call_times_out(asked_at) => None,
+            };
             let answered = matches!(report, Some(Ok(_)));
             match report {
                 Some(Ok(report)) => heartbeats.detector.lock().heard(heartbeats.now(), segment, place, report),
@@ -199,6 +230,9 @@ impl Leader {
                         // The next heartbeat covers it. Each term's first call to a copy goes this way.
                         continue;
                     }
+                }
+                None if network.was_refused(&address, Heartbeat::LANE) => {
+                    heartbeats.detector.lock().refused(segment, place)
                 }
                 None => {}
             }
@@ -244,6 +278,7 @@ impl Leader {
             detector.lock().note_routes_in_use(routes);
             let commands =
                 detector.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
+            self.heartbeats.publish_suspects();
             if commands.is_empty() {
                 continue;
             }

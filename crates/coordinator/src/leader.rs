@@ -121,7 +121,8 @@ impl Leader {
     /// Everything that acts on the log's word. Returns when the term is over.
     async fn run_cluster(self: &Arc<Self>, handovers: &Handovers) {
         self.vouching.vouched_for().await;
-        self.heartbeats.start_clock();
+        let predecessor = self.log.peers.punctuality.take_silent_leader();
+        self.heartbeats.start_clock(predecessor.map(|id| self.layout().coordinator_host(id)));
         tokio::select! {
             () = self.direct_copies() => {}
             () = self.act_on_reports() => {}
@@ -159,7 +160,7 @@ impl Leader {
         self.term.0 << ID_COUNTER_BITS | count
     }
 
-    /// Asks another coordinator for a sign of life, and waits a second for it.
+    /// Asks another coordinator for a sign of life, and waits a second for it, or longer on a starved machine.
     pub async fn hears_from(&self, standby: CoordinatorId) -> bool {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
     }
@@ -227,7 +228,8 @@ impl Leader {
                     waiting.retain(|waiter| !waiter.is_closed());
                 }
             }
-            let has_majority = unanswered_since.is_none_or(|since| asked - since < MAJORITY_PATIENCE);
+            let limit = self.log.peers.punctuality.patience().stretch(MAJORITY_PATIENCE);
+            let has_majority = unanswered_since.is_none_or(|since| asked - since < limit);
             if *self.has_majority.borrow() != has_majority {
                 tracing::warn!(has_majority, "contact with the other coordinators has changed");
                 self.has_majority.send_replace(has_majority);

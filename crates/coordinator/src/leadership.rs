@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 
 use crate::clients::Clients;
 use crate::handover::Handovers;
-use crate::raft::{Joining, Peers, ReplicatedLog};
+use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
 use crate::vouching::Continuity;
 use crate::{ClientLease, Leader, cluster_status, drain, handover, layout, version};
 
@@ -50,7 +50,8 @@ impl Coordinator {
         me: CoordinatorId,
         dir: &Path,
     ) -> io::Result<Arc<Coordinator>> {
-        let peers = Arc::new(Peers { me, network: Network::new(credentials), config, directory });
+        let network = Network::new(credentials);
+        let peers = Arc::new(Peers { me, network, config, directory, punctuality: Punctuality::new() });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
         let handovers = Handovers::new();

@@ -18,6 +18,7 @@ use crate::Leader;
 
 /// Well past the time that a failover takes.
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
+const LONGEST_FAILOVER_PATIENCE: Duration = Duration::from_secs(50);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Which copies a statement that only reads may use.
@@ -68,9 +69,13 @@ impl Leader {
 
     /// Like [`Leader::route`], for a statement that only reads. If the preferred member cannot answer, the other does.
     pub async fn read_route(&self, segment: SegmentId, prefers_mirror: bool) -> Result<Route> {
-        let find = || match prefers_mirror.then(|| self.mirror_route_now(segment)).flatten() {
+        let mirror = || self.mirror_route_now(segment).filter(|route| !self.is_suspect(route));
+        let find = || match prefers_mirror.then(mirror).flatten() {
             Some(route) => Ok(Some(route)),
-            None => Ok(self.route_now(segment)?.or_else(|| self.mirror_route_now(segment))),
+            None => Ok(match self.route_now(segment)? {
+                Some(primary) if !self.is_suspect(&primary) => Some(primary),
+                primary => mirror().or(primary),
+            }),
         };
         self.await_route(segment, find).await
     }
@@ -85,9 +90,9 @@ impl Leader {
         if let Some(route) = find()? {
             return Ok(route);
         }
-        let deadline = Instant::now() + FAILOVER_PATIENCE;
+        let began = Instant::now();
         self.while_leading(async {
-            while Instant::now() < deadline {
+            while began.elapsed() < self.failover_patience() {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
                 if let Some(route) = find()? {
                     return Ok(route);
@@ -124,6 +129,27 @@ impl Leader {
         lost_in(&self.applied().state)
     }
 
+    /// Returns when the host of one of these routes comes under suspicion, which is before it is given up, if it ever is.
+    /// Work that can be done again elsewhere, and has little to lose, need not wait for the failover.
+    pub async fn any_route_suspected(&self, routes: &[Route]) {
+        let mut suspects = self.heartbeats.suspects.subscribe();
+        // A route that was suspect from the start was the only one there was.
+        let already = suspects.borrow().clone();
+        let is_newly_among =
+            |suspects: &BTreeSet<_>| routes.iter().any(|it| suspects.contains(&it.host) && !already.contains(&it.host));
+        // The sender lives as long as this leader does.
+        let _ = suspects.wait_for(|suspects| !suspects.is_empty() && is_newly_among(suspects)).await;
+    }
+
+    fn is_suspect(&self, route: &Route) -> bool {
+        self.heartbeats.suspects.borrow().contains(&route.host)
+    }
+
+    /// How long to wait for a failover. It takes longer while the cluster is running late.
+    pub(crate) fn failover_patience(&self) -> Duration {
+        self.heartbeats.patience().stretch(FAILOVER_PATIENCE).min(LONGEST_FAILOVER_PATIENCE)
+    }
+
     /// Returns when the memberships meet a condition, or when this leader can serve no statement any more.
     async fn serve_until(&self, condition: impl Fn(&protocol::ClusterState) -> bool) {
         tokio::select! {
@@ -133,7 +159,7 @@ impl Leader {
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {
-        matches!(self.route_now(segment), Ok(Some(_)))
+        matches!(self.route_now(segment), Ok(Some(route)) if !self.is_suspect(&route))
     }
 
     /// Waits until the segments' memberships meet a condition.

@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::raft::check_size;
-use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL, no_whole_copy};
+use crate::routes::{RECHECK_INTERVAL, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
@@ -241,7 +241,9 @@ impl Transaction {
                     }
                 }
                 Err(segment) if state.membership(segment).primary.is_none() => return Err(no_whole_copy(segment)),
-                Err(segment) if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > FAILOVER_PATIENCE => {
+                Err(segment)
+                    if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > leader.failover_patience() =>
+                {
                     return Err(SqlError::unavailable(Site::Segment(segment))
                         .detail("It has no mirror, and a write is never acknowledged on one copy."));
                 }

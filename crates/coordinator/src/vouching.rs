@@ -328,7 +328,14 @@ mod tests {
         let peers = |me, config: &ClusterConfig| {
             let config = Arc::new(config.clone());
             let network = Network::new(Credentials::new(config.cluster_id, b"key", None));
-            Arc::new(Peers { me: CoordinatorId(me), directory: Directory::new(config.clone()), config, network })
+            let directory = Directory::new(config.clone());
+            Arc::new(Peers {
+                me: CoordinatorId(me),
+                directory,
+                config,
+                network,
+                punctuality: crate::raft::Punctuality::new(),
+            })
         };
         let standby = peers(0, &moved);
         let continuity = Continuity::serve(&standby);

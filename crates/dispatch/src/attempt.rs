@@ -31,6 +31,8 @@ const SMALL_HOLDING_BYTES: usize = 16 << 20;
 /// After a streamed query's last row, late reports are collected for this fraction of its running time.
 const GRACE_DIVISOR: u32 = 5;
 const LONGEST_GRACE: Duration = Duration::from_millis(100);
+/// An attempt that has run for longer waits to see whether a silent host comes back, rather than lose its work.
+const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
 
@@ -47,6 +49,8 @@ pub(crate) struct Attempt<'a> {
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
+    /// Whether it does something that giving it up would not undo.
+    pub has_effect: bool,
     pub is_load: bool,
     pub is_probe: bool,
     /// Whether an earlier attempt was refused memory.
@@ -258,6 +262,10 @@ impl Attempt<'_> {
     ) -> Result<(Reports, bool)> {
         let mut root = root.fuse();
         let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
+        let may_use_other_copies = self.read_preference != ReadPreference::Primary && !self.has_effect;
+        let suspected =
+            tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));
+        let mut suspected = pin!(suspected.fuse());
         let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
         let mut reports = Vec::new();
         let mut is_root_done = false;
@@ -273,6 +281,9 @@ impl Attempt<'_> {
                     reports.push((Site::Coordinator, report?));
                     is_root_done = true;
                 }
+                in_time = &mut suspected, if may_use_other_copies => if in_time.is_ok() && !self.delivery.has_begun() {
+                    return Err(SqlError::interrupted("a host has fallen silent"));
+                },
                 // Even a segment that has reported may have rows still on their way. But a client that has seen some rows
                 // is better served by waiting for those than by an error.
                 segment = &mut lost => if !have_all_reported || !self.delivery.has_begun() {

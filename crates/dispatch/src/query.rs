@@ -301,6 +301,7 @@ impl Dispatch {
             memory: &self.memory,
             record,
             delivery,
+            has_effect: self.query.root.has_effect(),
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
             is_memory_retry,

@@ -110,7 +110,9 @@ impl Statistics {
         let ((first, route), others) = routes.split_first()?;
         let onward = others.iter().map(|(segment, route)| (route.address.clone(), stamp(*segment, route))).collect();
         let describe = Describe { storages: table.storages().collect(), stamp: stamp(*first, route), onward };
+        let all_routes: Vec<_> = routes.iter().map(|(_, route)| route.clone()).collect();
         tokio::select! {
+            () = view.leader.any_route_suspected(&all_routes) => None,
             description = self.network.call(&route.address, &describe) => description.ok(),
             () = view.leader.route_lost(*first, route) => None,
         }

@@ -36,7 +36,7 @@ pub(crate) struct Connection {
 }
 
 /// Shared, so that callers who arrive during a dial wait for it instead of making their own.
-type Dial = Shared<BoxFuture<'static, Result<Connection, String>>>;
+type Dial = Shared<BoxFuture<'static, Result<Connection, Arc<io::Error>>>>;
 
 struct Dialled {
     dial: Dial,
@@ -142,7 +142,7 @@ impl Network {
         }
     }
 
-    pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, String> {
+    pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, Arc<io::Error>> {
         let is_usable = |dial: &Dial| dial.peek().is_none_or(|done| done.as_ref().is_ok_and(|c| !c.link.is_closed()));
         let dial = {
             let mut dials = self.dials.lock();
@@ -154,7 +154,7 @@ impl Network {
                 let runtime = Handle::try_current().ok().or_else(|| self.runtime.get().cloned());
                 let runtime = runtime.expect("a network that dials from outside a runtime has listened");
                 let task = runtime.spawn(self.clone().dial(to.to_owned()));
-                let dial = task.map(|joined| joined.map_err(|e| e.to_string())?.map_err(|e| e.to_string()));
+                let dial = task.map(|joined| joined.map_err(io::Error::other).flatten().map_err(Arc::new));
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
@@ -170,6 +170,13 @@ impl Network {
     /// tells a reply that is on its way from one that will never come.
     pub fn is_receiving(&self, from: &str, lane: Lane, period: Duration) -> bool {
         self.link_to(from, lane).and_then(|link| link.last_data_arrival()).is_some_and(|at| at.elapsed() < period)
+    }
+
+    /// Whether the latest dial on this lane found the port closed. That shows a process to be gone, and not merely slow.
+    pub fn was_refused(&self, by: &str, lane: Lane) -> bool {
+        let dials = self.dials.lock();
+        let outcome = dials.get(&lane).and_then(|dials| dials.get(by)?.dial.peek());
+        matches!(outcome, Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
     pub(crate) fn link_to(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {

@@ -4,8 +4,8 @@
 //! connection can break just after its sender has finished. Then a site would wait for ever, so a site that has
 //! waited a while asks the other whether it is still at work. Only progress rests on this clock, never an answer.
 //!
-//! On a full network, the question, the query's plan and the end of a stream can each spend a long time in a queue. So a
-//! question is awaited while its link is still sending, and a site gets longer if a plan or an end may be on its way.
+//! On a full network, the question, the query's plan and the end of a stream can each spend a long time in a queue, and a starved
+//! segment answers late. So a question is awaited while its link is still sending, or is open to a segment, and a site gets longer if a plan or an end may be on its way.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ const ROUND: Duration = Duration::from_secs(2);
 const PATIENCE: u32 = 5;
 /// ... or after this many in which it was gone or in doubt.
 const PATIENCE_IN_DOUBT: u32 = 30;
-/// A link that is never idle does not keep a question open for more than this many rounds.
+/// An open link does not keep a question open for more than this many rounds.
 const LONGEST_QUESTION: u32 = 15;
 const ROUNDS_BETWEEN_SWEEPS: u64 = 10;
 
@@ -91,14 +91,22 @@ fn statuses(network: &Network, keys: Vec<MailboxKey>) -> Vec<Status> {
     keys.into_iter().map(status).collect()
 }
 
-/// Returns nothing if the peer does not answer.
-async fn ask(network: &Arc<Network>, address: &str, question: AtWork) -> Vec<Status> {
-    let is_sending = || network.link_to(address, AtWork::LANE).is_some_and(|link| link.is_sending());
+/// Returns a status for each wait, or nothing if the peer cannot be reached.
+async fn ask(network: &Arc<Network>, address: &str, waits: &[(Arc<Mailbox>, Site)]) -> Vec<Status> {
+    let question = AtWork(waits.iter().map(|(mailbox, site)| (mailbox.query, *site)).collect());
+    // A segment whose kernel keeps the link open may be starved, and if it is paused the leader ends these queries.
+    // Nothing else would end those of a paused coordinator.
+    let awaits_segment =
+        |(mailbox, site): &(Arc<Mailbox>, Site)| *site != Site::Coordinator && mailbox.awaited().contains_key(site);
+    let may_yet_answer = || {
+        let link = network.link_to(address, AtWork::LANE).filter(|link| !link.is_closed());
+        link.is_some_and(|link| link.is_sending() || waits.iter().any(awaits_segment))
+    };
     let mut call = std::pin::pin!(network.call(address, &question));
     for _ in 0..LONGEST_QUESTION {
         match tokio::time::timeout(ROUND, &mut call).await {
             Ok(reply) => return reply.unwrap_or_default(),
-            Err(_) if is_sending() => {}
+            Err(_) if may_yet_answer() => {}
             Err(_) => break,
         }
     }
@@ -118,9 +126,7 @@ async fn check_waits(network: &Arc<Network>, before: &HashMap<Wait, Misses>) -> 
             }
         }
     }
-    let questions = by_peer.iter().map(|(address, waits)| {
-        ask(network, address, AtWork(waits.iter().map(|(mailbox, site)| (mailbox.query, *site)).collect()))
-    });
+    let questions = by_peer.iter().map(|(address, waits)| ask(network, address, waits));
     let replies = join_all(questions.collect::<Vec<_>>()).await;
     for (waits, statuses) in by_peer.values().zip(replies) {
         for ((mailbox, site), status) in waits.iter().zip(statuses.into_iter().chain(std::iter::repeat(Status::Gone))) {

@@ -125,6 +125,10 @@ impl LeaderHandle {
         self.leader.read_route(segment, prefers_mirror).await
     }
 
+    pub async fn any_route_suspected(&self, routes: &[Route]) {
+        self.leader.any_route_suspected(routes).await;
+    }
+
     pub fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
         self.leader.choose_mirrors(segments, work)
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use coordinator::{ClusterStatus, CopyStatus, GetClusterStatus, Roster};
-use futures::future::join_all;
+use futures::StreamExt;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::version::FormatVersion;
@@ -26,7 +26,13 @@ use crate::host::ListProcesses;
 use crate::leader;
 
 const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+/// The leader calls every copy before it answers, and its answer lists them all.
+const LEADER_PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(3);
 const HOST_PATIENCE: Duration = Duration::from_secs(1);
+/// A host whose copies answer the leader is up, however busy.
+const LIVE_HOST_PATIENCE: Duration = Duration::from_secs(5);
+/// Dialling every host at once would use up their patience, and this process's descriptors.
+const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]
 pub struct Status {
@@ -117,12 +123,18 @@ struct Census {
 }
 
 impl Census {
-    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, layout: &ClusterLayout, host: HostId) -> Census {
+    async fn take(
+        cluster: &ClusterFolder,
+        network: &Arc<Network>,
+        layout: &ClusterLayout,
+        host: HostId,
+        patience: Duration,
+    ) -> Census {
         if let Some(folder) = cluster.host(host) {
             return Census { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
         }
         let address = layout.host_process_address(host, &cluster.config);
-        match tokio::time::timeout(HOST_PATIENCE, network.call(&address, &ListProcesses)).await {
+        match tokio::time::timeout(patience, network.call(&address, &ListProcesses)).await {
             Ok(Ok((folder, running, notes))) => Census { folder: Some(folder), running, notes },
             _ => Census { folder: None, running: Vec::new(), notes: Vec::new() },
         }
@@ -138,7 +150,8 @@ impl Status {
                 .is_none_or(|folder| folder.pid_of(Process::Coordinator(id)).is_some())
         });
         let cluster_status = if could_have_leader {
-            leader::ask(network, config, &GetClusterStatus, LEADER_PATIENCE).await
+            let patience = LEADER_PATIENCE + LEADER_PATIENCE_PER_SEGMENT * cluster.layout.segment_count().into();
+            leader::ask(network, config, &GetClusterStatus, patience).await
         } else {
             None
         };
@@ -149,10 +162,12 @@ impl Status {
             .as_ref()
             .map_or_else(|| cluster.layout.clone(), |cluster_status| cluster_status.layout.clone());
         let hosts = layout.host_ids().map(async |host| {
-            let census = Census::take(cluster, network, &layout, host).await;
+            let is_live = roster.copies.iter().any(|copy| copy.place.host == host && copy.is_up);
+            let patience = if is_live { LIVE_HOST_PATIENCE } else { HOST_PATIENCE };
+            let census = Census::take(cluster, network, &layout, host, patience).await;
             processes_of(config, &layout, host, &census, cluster_status.as_ref(), &roster)
         });
-        let processes: Vec<_> = join_all(hosts).await.into_iter().flatten().collect();
+        let processes: Vec<_> = futures::stream::iter(hosts).buffered(HOSTS_ASKED_AT_ONCE).concat().await;
         let is_running =
             |id: &_| processes.iter().any(|it| it.process == Process::Coordinator(*id) && it.pid.is_some());
         let leader = cluster_status.as_ref().map(|cluster_status| cluster_status.leader);

@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, Term};
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 use super::fence::Fence;
 use super::store::Store;
@@ -57,6 +58,11 @@ impl ReplicatedLog {
 
     /// `None` if the peer is not taking part in Raft.
     pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
-        self.peers.call_fenced(peer, WhichTerm { fence: None }, TIMEOUT).await.ok()
+        let punctuality = &self.peers.punctuality;
+        let asked_at = Instant::now();
+        let limit = punctuality.patience().stretch(TIMEOUT);
+        let term = self.peers.call_fenced(peer, WhichTerm { fence: None }, limit).await.ok()?;
+        punctuality.note_delay(asked_at.elapsed());
+        Some(term)
     }
 }

@@ -3,11 +3,13 @@
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
 //! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole. `scrub` reads the disk back.
+//! `election` decides when a standby stands.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 
 mod bounds;
 mod confirm;
 mod disk;
+mod election;
 mod fence;
 mod format;
 pub mod fuzzing;
@@ -36,6 +38,7 @@ use tokio::sync::{SetOnce, watch};
 pub use self::bounds::check_size;
 pub use self::confirm::Verdict;
 use self::disk::Disk;
+pub use self::election::Punctuality;
 pub use self::fence::Fence;
 pub use self::machine::Applied;
 use self::machine::Machine;
@@ -90,6 +93,7 @@ pub struct Peers {
     pub config: Arc<ClusterConfig>,
     pub directory: Directory,
     pub network: Arc<Network>,
+    pub punctuality: Punctuality,
 }
 
 impl Peers {
@@ -145,6 +149,7 @@ impl Joining {
         }
         running.set(raft.clone()).map_err(|_| io::Error::other("Raft was started twice"))?;
         tokio::spawn(bounds::purge_when_bulky(raft.clone(), applied.clone()));
+        tokio::spawn(election::time_elections(peers.clone(), raft.clone(), store.clone()));
         Ok(ReplicatedLog { peers, store, raft, applied })
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use model::call::{Call, Lane};
 use model::config::COORDINATORS;
-use model::{CoordinatorId, Result, SqlError};
+use model::{CoordinatorId, Result, SqlError, Term};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -64,11 +64,17 @@ impl Call for InstallSnapshot {
 
 pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>) {
     let me = peers.me;
-    handle(peers, raft, move |raft, append: Append| async move {
-        let request = AppendEntriesRequest::from(append);
-        check_sender(me, &request.vote, Sender::Leader)?;
-        let reply = raft.append_entries(request).await.map_err(stopped)?;
-        Ok(reply.map(|last| last.map(Into::into)).map_err(|error| StreamAppendError::from(error).into()))
+    let listener = peers.clone();
+    handle(peers, raft, move |raft, append: Append| {
+        let peers = listener.clone();
+        async move {
+            let request = AppendEntriesRequest::from(append);
+            check_sender(me, &request.vote, Sender::Leader)?;
+            let leader = request.vote.leader_id;
+            peers.punctuality.heard_from_leader(Term(leader.term), leader.voted_for);
+            let reply = raft.append_entries(request).await.map_err(stopped)?;
+            Ok(reply.map(|last| last.map(Into::into)).map_err(|error| StreamAppendError::from(error).into()))
+        }
     });
     handle(peers, raft, move |raft, ask: AskForVote| async move {
         let is_poll = ask.is_poll;

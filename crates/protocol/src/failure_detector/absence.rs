@@ -47,7 +47,7 @@ impl PlannedAbsence {
         let is_mirror_at_home = membership.mirror.is_some_and(|mirror| membership.rank(mirror.place) < 2);
         (primary != *absent || is_mirror_at_home)
             && membership.rank(primary) < 2
-            && sightings.silence(now, segment, primary) < PRIMARY_SILENCE
+            && !sightings.is_silent_for(now, segment, primary, PRIMARY_SILENCE)
             && sightings.silence(now, segment, *absent) < PATIENCE
     }
 }

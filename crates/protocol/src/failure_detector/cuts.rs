@@ -12,7 +12,7 @@ use std::time::Duration;
 use model::HostId;
 
 use super::sightings::Sightings;
-use crate::ClusterState;
+use crate::{ClusterState, PROBE_SILENCE};
 
 /// A cut is remembered this long after its last report, so that a link that comes and goes does not move roles each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
@@ -21,6 +21,8 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 pub(super) struct Cuts {
     /// The lower host comes first.
     last_reported: BTreeMap<[HostId; 2], Duration>,
+    /// Since when both ends have been reporting each cut that they report now.
+    reported_since: BTreeMap<[HostId; 2], Duration>,
     benched: BTreeSet<HostId>,
 }
 
@@ -28,7 +30,12 @@ impl Cuts {
     pub fn review(&mut self, now: Duration, state: &ClusterState, sightings: &Sightings) {
         let complaints: BTreeSet<_> = sightings.complaints(now).collect();
         let mutual = complaints.iter().filter(|(from, to)| from < to && complaints.contains(&(*to, *from)));
-        self.last_reported.extend(mutual.map(|(from, to)| ([*from, *to], now)));
+        let since = |cut| (cut, self.reported_since.get(&cut).copied().unwrap_or(now));
+        self.reported_since = mutual.map(|(from, to)| since([*from, *to])).collect();
+        // The copies do not know how late the cluster is running, so the leader waits out the rest of the stretched limit.
+        let wait = sightings.patience().stretch(PROBE_SILENCE) - PROBE_SILENCE;
+        let believed = self.reported_since.iter().filter(|(_, since)| now >= **since + wait);
+        self.last_reported.extend(believed.map(|(cut, _)| (*cut, now)));
         self.last_reported.retain(|_, reported| now < *reported + REMEMBERED);
         self.benched = self.one_end_of_each(state);
     }

@@ -11,6 +11,7 @@
 mod absence;
 mod cuts;
 mod degraded;
+mod hosts;
 mod penalty;
 mod roles;
 mod sightings;
@@ -31,8 +32,8 @@ use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
-    RouteTarget, Watermark, WriteGate,
+    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Patience, Place,
+    ProbePlan, Report, RouteTarget, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -63,6 +64,26 @@ pub struct FailureDetector {
 impl FailureDetector {
     pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
         self.sightings.record(now, segment, place, report);
+    }
+
+    /// The copy's host refused a connection to it, so its process is not merely slow.
+    pub fn refused(&mut self, segment: SegmentId, place: Place) {
+        self.sightings.record_refusal(segment, place);
+    }
+
+    /// This leader was elected because the one on `host` fell silent.
+    pub fn note_silent_at_election(&mut self, host: HostId) {
+        self.sightings.hosts.note_silent_at_election(host);
+    }
+
+    /// The hosts that have been silent for long enough that reads should avoid them. They keep their roles for now.
+    pub fn suspects(&self, now: Duration) -> BTreeSet<HostId> {
+        self.sightings.hosts.suspects(now)
+    }
+
+    /// How far time limits are stretched, because the hosts have been answering late.
+    pub fn patience(&self) -> Patience {
+        self.sightings.patience()
     }
 
     /// `state` must have been read after the answer came. If it knows the watermark, the next heartbeat shows that.
@@ -159,6 +180,7 @@ impl FailureDetector {
         if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
             self.sightings.expect_exactly(now, state.copies());
         }
+        self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
         self.degraded.review(now, &self.sightings);
         self.absence.review(now, state);
@@ -191,7 +213,8 @@ impl FailureDetector {
     /// What this leader cannot serve. A copy counts as answering for as long as a silent primary would keep its role.
     pub fn outage(&self, now: Duration, state: &ClusterState) -> Outage {
         Outage::given(state, |segment, place| {
-            self.last_report(segment, place).filter(|_| self.sightings.silence(now, segment, place) < PRIMARY_SILENCE)
+            self.last_report(segment, place)
+                .filter(|_| !self.sightings.is_silent_for(now, segment, place, PRIMARY_SILENCE))
         })
     }
 

@@ -75,9 +75,9 @@ impl<'a> Roles<'a> {
         let mirror_is_stalled =
             report.epoch == self.membership().epoch && !self.is_degraded(primary) && self.has_waited_too_long(&report);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
-        let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
+        let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| self.has_worse_disk(mirrors, &report));
         let is_at_fault = self.is_degraded(primary)
-            || mirrors.is_some_and(|mirrors| has_worse_disk(&report, mirrors))
+            || mirrors.is_some_and(|mirrors| self.has_worse_disk(&report, mirrors))
             || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
@@ -113,7 +113,7 @@ impl<'a> Roles<'a> {
         mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
-            && !self.membership().copies.iter().any(|place| self.is_starting(*place))
+            && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
             && self.answers().count() < MOST_ANSWERING_COPIES
     }
 
@@ -132,8 +132,8 @@ impl<'a> Roles<'a> {
         }
         // A restart is not yet an outage: the other copy may be a heartbeat away from showing that it is whole.
         let place = primary.as_ref()?.place;
-        let is_outage = self.sightings.steady_for(self.now, self.segment, place) >= PRIMARY_SILENCE
-            || self.silence(place) >= PRIMARY_SILENCE;
+        let is_outage = self.sightings.steady_for(self.now, self.segment, place) >= self.stretch(PRIMARY_SILENCE)
+            || self.is_silent_for(place, PRIMARY_SILENCE);
         is_outage.then(|| self.reconfigure(None, None))
     }
 
@@ -211,8 +211,16 @@ impl<'a> Roles<'a> {
     /// Whether the primary's commits have waited so long that another mirror is likely to serve them sooner.
     fn has_waited_too_long(&self, primarys: &Report) -> bool {
         let is_congested = |mirror: Member| self.degraded.is_network_slow_without(mirror.place.host);
-        primarys.mirror_lag > MIRROR_STALL
-            && (primarys.mirror_stall > CONGESTED_MIRROR_STALL || !self.membership().mirror.is_some_and(is_congested))
+        primarys.mirror_lag > self.stretch(MIRROR_STALL)
+            && (primarys.mirror_stall > self.stretch(CONGESTED_MIRROR_STALL)
+                || !self.membership().mirror.is_some_and(is_congested))
+    }
+
+    /// Whether `copy` has a stuck or slow disk while `other` does not. Trouble that both copies share, as when one machine
+    /// runs many hosts, is no reason to move a role.
+    fn has_worse_disk(&self, copy: &Report, other: &Report) -> bool {
+        let is_too_slow = copy.slow_streak > self.stretch(SLOW_STREAK) && has_quick_disk(other);
+        (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow) && has_working_disk(other)
     }
 
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
@@ -249,10 +257,12 @@ impl<'a> Roles<'a> {
         Command::Reconfigure { segment: self.segment, from: self.membership().epoch, primary, whole_at, mirror }
     }
 
-    /// Whether a member has been silent too long, or another process answers in its place.
+    /// Whether a member or its whole host has been silent too long, or another process answers in its place.
     fn is_gone(&self, member: Member, limit: Duration) -> bool {
         let report = self.sightings.last_report(self.segment, member.place);
-        self.silence(member.place) >= limit || report.is_some_and(|report| report.incarnation != member.incarnation)
+        self.is_silent_for(member.place, limit)
+            || self.is_on_lost_host(member.place)
+            || report.is_some_and(|report| report.incarnation != member.incarnation)
     }
 
     fn is_in_use(&self, target: RouteTarget) -> bool {
@@ -260,7 +270,7 @@ impl<'a> Roles<'a> {
     }
 
     fn is_starting(&self, place: Place) -> bool {
-        self.sightings.last_report(self.segment, place).is_none() && self.silence(place) < MIRROR_SILENCE
+        self.sightings.last_report(self.segment, place).is_none() && !self.is_silent_for(place, MIRROR_SILENCE)
     }
 
     fn can_pair(&self, primary: Member, mirror: Member) -> bool {
@@ -303,18 +313,19 @@ impl<'a> Roles<'a> {
         self.sightings.answer_of(self.now, self.segment, member)
     }
 
-    fn silence(&self, place: Place) -> Duration {
-        self.sightings.silence(self.now, self.segment, place)
+    fn is_silent_for(&self, place: Place, limit: Duration) -> bool {
+        self.sightings.is_silent_for(self.now, self.segment, place, limit)
+    }
+
+    fn is_on_lost_host(&self, place: Place) -> bool {
+        self.sightings.is_on_lost_host(self.now, self.segment, place)
+    }
+
+    fn stretch(&self, limit: Duration) -> Duration {
+        self.sightings.patience().stretch(limit)
     }
 
     fn membership(&self) -> &'a Membership {
         self.state.membership(self.segment)
     }
-}
-
-/// Whether `copy` has a stuck or slow disk while `other` does not. Trouble that both copies share, as when one machine
-/// runs many hosts, is no reason to move a role.
-fn has_worse_disk(copy: &Report, other: &Report) -> bool {
-    let is_too_slow = copy.slow_streak > SLOW_STREAK && has_quick_disk(other);
-    (copy.disk_stall > DISK_STALL || is_too_slow) && has_working_disk(other)
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
-use crate::{Member, Membership, Penalty, Place, Report};
+use super::hosts::Hosts;
+use crate::{HEARTBEAT, Member, Membership, Patience, Penalty, Place, Report};
 
 /// A report older than three heartbeats is no ground for giving a copy a role.
 pub(super) const FRESH: Duration = Duration::from_millis(1500);
@@ -20,53 +21,86 @@ struct Sighting {
     heard_at: Duration,
     /// Since when this process has answered without a break.
     steady_since: Duration,
+    /// Whether its port has been found closed since then.
+    is_refusing: bool,
     distrust: Penalty,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Sightings(BTreeMap<(SegmentId, Place), Sighting>);
+pub(super) struct Sightings {
+    copies: BTreeMap<(SegmentId, Place), Sighting>,
+    pub hosts: Hosts,
+}
 
 impl Sightings {
     pub fn record(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
         let was_steady = self.answer_of(now, segment, Member { place, incarnation: report.incarnation }).is_some();
-        let sighting = self.0.entry((segment, place)).or_default();
+        let sighting = self.copies.entry((segment, place)).or_default();
         if !was_steady {
             sighting.steady_since = now;
         }
+        let is_same_process = sighting.report.as_ref().is_some_and(|last| last.incarnation == report.incarnation);
+        let delay = if is_same_process { now.saturating_sub(sighting.heard_at + HEARTBEAT) } else { Duration::ZERO };
+        self.hosts.heard(now, place.host, delay);
         sighting.heard_at = now;
+        sighting.is_refusing = false;
         sighting.report = Some(report);
+    }
+
+    pub fn record_refusal(&mut self, segment: SegmentId, place: Place) {
+        self.copies.entry((segment, place)).and_modify(|sighting| sighting.is_refusing = true);
+    }
+
+    pub fn patience(&self) -> Patience {
+        self.hosts.patience()
+    }
+
+    /// Whether a copy has been silent for `limit`, which is stretched unless its port is closed.
+    pub fn is_silent_for(&self, now: Duration, segment: SegmentId, place: Place, limit: Duration) -> bool {
+        let limit = if self.is_refusing(segment, place) { limit } else { self.patience().stretch(limit) };
+        self.silence(now, segment, place) >= limit
+    }
+
+    pub fn is_on_lost_host(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.hosts.is_lost(now, place.host, self.is_refusing(segment, place))
+    }
+
+    fn is_refusing(&self, segment: SegmentId, place: Place) -> bool {
+        self.copies.get(&(segment, place)).is_some_and(|sighting| sighting.is_refusing)
     }
 
     /// Begins to listen for new copies, and forgets dropped ones.
     pub fn expect_exactly(&mut self, now: Duration, copies: impl Iterator<Item = (SegmentId, Place)>) {
-        let mut old = std::mem::take(&mut self.0);
+        let mut old = std::mem::take(&mut self.copies);
         let unheard = || Sighting { heard_at: now, ..Sighting::default() };
-        self.0 = copies.map(|copy| (copy, old.remove(&copy).unwrap_or_else(unheard))).collect();
+        self.copies = copies.map(|copy| (copy, old.remove(&copy).unwrap_or_else(unheard))).collect();
+        self.hosts.expect_exactly(now, self.copies.keys().map(|(_, place)| place.host).collect());
     }
 
     /// Leaves the last `gap` out of every silence, though never so far that an old report would look fresh.
     pub fn excuse(&mut self, now: Duration, gap: Duration) {
-        for sighting in self.0.values_mut() {
+        self.hosts.excuse(now, gap);
+        for sighting in self.copies.values_mut() {
             sighting.heard_at = sighting.heard_at.max((sighting.heard_at + gap).min(now.saturating_sub(FRESH)));
         }
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
-        self.0.get(&(segment, place))?.report.as_ref()
+        self.copies.get(&(segment, place))?.report.as_ref()
     }
 
     pub fn silence(&self, now: Duration, segment: SegmentId, place: Place) -> Duration {
-        self.0.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.heard_at))
+        self.copies.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.heard_at))
     }
 
     /// The process that is answering at a place, if any is.
     pub fn answer_at(&self, now: Duration, segment: SegmentId, place: Place) -> Option<(Member, &Report)> {
-        let report = self.last_report(segment, place).filter(|_| self.silence(now, segment, place) < FRESH)?;
+        let report = self.last_report(segment, place).filter(|_| !self.is_silent_for(now, segment, place, FRESH))?;
         Some((Member { place, incarnation: report.incarnation }, report))
     }
 
     pub fn answers(&self, now: Duration) -> impl Iterator<Item = (Member, &Report)> {
-        self.0.keys().filter_map(move |(segment, place)| self.answer_at(now, *segment, *place))
+        self.copies.keys().filter_map(move |(segment, place)| self.answer_at(now, *segment, *place))
     }
 
     pub fn answer_of(&self, now: Duration, segment: SegmentId, member: Member) -> Option<&Report> {
@@ -74,7 +108,7 @@ impl Sightings {
     }
 
     pub fn steady_for(&self, now: Duration, segment: SegmentId, place: Place) -> Duration {
-        self.0.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.steady_since))
+        self.copies.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.steady_since))
     }
 
     pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
@@ -86,15 +120,15 @@ impl Sightings {
 
     /// Keeps a copy that answers but does not work out of any role for a while: twice as long each time in a row.
     pub fn distrust(&mut self, now: Duration, segment: SegmentId, place: Place) {
-        self.0.entry((segment, place)).or_default().distrust.impose(now);
+        self.copies.entry((segment, place)).or_default().distrust.impose(now);
     }
 
     pub fn pardon(&mut self, segment: SegmentId, place: Place) {
-        self.0.entry((segment, place)).and_modify(|sighting| sighting.distrust = Penalty::default());
+        self.copies.entry((segment, place)).and_modify(|sighting| sighting.distrust = Penalty::default());
     }
 
     pub fn is_trusted(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
-        self.0.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
+        self.copies.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
     }
 
     /// The hosts on which some copy is answering, and has a disk that works.
@@ -105,24 +139,14 @@ impl Sightings {
     /// The hosts on which some copy's last flush was slow.
     pub fn slow_hosts(&self) -> BTreeSet<HostId> {
         let is_slow = |sighting: &Sighting| sighting.report.as_ref().is_some_and(|it| !it.slow_streak.is_zero());
-        self.0.iter().filter(|(_, sighting)| is_slow(sighting)).map(|((_, place), _)| place.host).collect()
+        self.copies.iter().filter(|(_, sighting)| is_slow(sighting)).map(|((_, place), _)| place.host).collect()
     }
 
     /// Which host cannot reach which, on the word of copies that the leader has been hearing without a break.
     pub fn complaints(&self, now: Duration) -> impl Iterator<Item = (HostId, HostId)> {
-        let steady = self.0.keys().filter(move |(segment, place)| self.steady_for(now, *segment, *place) >= FRESH);
+        let steady = self.copies.keys().filter(move |(segment, place)| self.steady_for(now, *segment, *place) >= FRESH);
         let answers = steady.filter_map(move |(segment, place)| self.answer_at(now, *segment, *place));
         answers.flat_map(|(copy, report)| report.unreachable.iter().map(move |other| (copy.place.host, *other)))
-    }
-
-    /// For each host, how long all of its copies have been silent.
-    pub fn silence_by_host(&self, now: Duration) -> BTreeMap<HostId, Duration> {
-        let mut hosts = BTreeMap::new();
-        for &(segment, place) in self.0.keys() {
-            let silence = hosts.entry(place.host).or_insert(Duration::MAX);
-            *silence = self.silence(now, segment, place).min(*silence);
-        }
-        hosts
     }
 }
 

@@ -10,7 +10,8 @@ use model::{HostId, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
-use super::sightings::{FRESH, Sightings};
+use super::hosts::SUSPECT_SILENCE;
+use super::sightings::Sightings;
 use crate::{ClusterState, Membership};
 
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
@@ -27,7 +28,8 @@ pub(super) struct Spares {
 impl Spares {
     pub fn find(now: Duration, state: &ClusterState, sightings: &Sightings, degraded: &DegradedHosts) -> Spares {
         let hosts = usize::from(state.layout().host_count());
-        let lost: Vec<_> = sightings.silence_by_host(now).into_values().filter(|silence| *silence >= FRESH).collect();
+        let silences = sightings.hosts.silences(now).map(|(_, silence)| silence);
+        let lost: Vec<_> = silences.filter(|silence| *silence >= SUSPECT_SILENCE).collect();
         let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();

@@ -224,7 +224,7 @@ impl Leader {
             let is_new = self.detector.last_report(segment, place).is_none();
             let is_due = if heartbeat_call.is_outstanding {
                 // A process that has not started yet refuses the connection at once.
-                waited >= if is_new { HEARTBEAT / 5 } else { CALL_TIMEOUT }
+                waited >= if is_new { HEARTBEAT / 5 } else { self.detector.patience().stretch(CALL_TIMEOUT) }
             } else {
                 waited >= HEARTBEAT || heartbeat_call.told != news
             };

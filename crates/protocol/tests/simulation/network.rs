@@ -63,6 +63,8 @@ pub struct Network {
     pub slow_hosts: BTreeSet<HostId>,
     /// What every write to a mirror takes besides, as when all links are full. Heartbeats are not held up.
     pub mirroring_delay: Duration,
+    /// Every message is held up by a random time of up to this long, as when every process is starved.
+    pub starvation: Duration,
 }
 
 impl Network {
@@ -82,6 +84,8 @@ impl Network {
         let is_slow = envelope.from.host().zip(envelope.to.host()).is_some_and(|(from, to)| self.is_slow(from, to));
         let usual = if is_slow { 400 } else { 30 };
         let now = if matches!(envelope.message, Message::Mirror(..)) { now + self.mirroring_delay } else { now };
+        let now =
+            if self.starvation.is_zero() { now } else { now + random.random_range(Duration::ZERO..self.starvation) };
         for envelope in std::iter::repeat_n(envelope, 1 + usize::from(repeats)) {
             let longest = if random.random_bool(self.unreliability) { 5000 } else { usual };
             self.hold(now + Duration::from_millis(random.random_range(0..longest)), envelope);

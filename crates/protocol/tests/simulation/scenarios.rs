@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterLayout, Command, CommitRecord, Place};
+use ledgerline_protocol::{ClusterLayout, Command, CommitRecord, Member, Place};
 use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId, codec};
 
 use crate::copy::Disk;
@@ -317,6 +317,48 @@ fn a_leader_that_was_itself_paused_blames_nobody() {
     world.paused_hosts.clear();
     wait(&mut world, 20);
     assert_eq!(world.state.epoch(), epoch);
+}
+
+#[test]
+fn a_whole_host_is_given_up_sooner_than_one_of_its_processes() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4, 2);
+        let host = HostId((world.leader().host.0 + 1) % 4);
+        let primary_there = |world: &World| {
+            let mut primaries = world.state.layout().segment_ids().map(|it| (it, world.state.membership(it).primary));
+            primaries.find_map(|(segment, primary)| Some((segment, primary?.place)).filter(|it| it.1.host == host))
+        };
+        let process = primary_there(&world).unwrap();
+        let epoch = world.state.epoch();
+        world.folders.get_mut(&process).unwrap().is_paused = true;
+        wait(&mut world, 3);
+        assert_eq!(world.state.epoch(), epoch);
+        world.folders.get_mut(&process).unwrap().is_paused = false;
+        wait(&mut world, 20);
+        world.cut_power(host);
+        within(&mut world, 3, |world| has_members(world, |_, place| place.host != host));
+    }
+}
+
+#[test]
+fn a_starved_cluster_keeps_its_members_and_still_replaces_a_dead_host() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 8, 2);
+        let epoch = world.state.epoch();
+        // In the end a call and its reply may take five seconds between them.
+        for milliseconds in [500, 1000, 2500] {
+            world.network.starvation = Duration::from_millis(milliseconds);
+            wait(&mut world, 10);
+        }
+        wait(&mut world, 60);
+        assert_eq!(world.state.epoch(), epoch, "seed {seed}");
+        let host = HostId((world.leader().host.0 + 1) % 8);
+        world.cut_power(host);
+        let is_elsewhere = |primary: Member| primary.place.host != host;
+        within(&mut world, 30, |world| {
+            world.state.layout().segment_ids().all(|it| world.state.membership(it).primary.is_some_and(is_elsewhere))
+        });
+    }
 }
 
 #[test]
