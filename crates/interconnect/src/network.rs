@@ -25,6 +25,7 @@ use crate::mailbox::{Mailboxes, Path};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
+const MOST_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -59,6 +60,8 @@ pub struct Network {
     dials: Mutex<HashMap<Lane, HashMap<Address, Dialled>>>,
     /// The peers whose last handshake failed authentication, remembered so that each failure is logged only once.
     estranged: Mutex<HashSet<Address>>,
+    /// Some of the peers that a dial has failed to reach, since the list was last taken.
+    unanswered_dials: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -67,8 +70,18 @@ impl Network {
     pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
         let pre_auth = PreAuthQueue::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
-        let (arrivals, dials, estranged, handlers, mailboxes) = Default::default();
-        Arc::new(Network { credentials, pre_auth, arrivals, runtime, dials, estranged, handlers, mailboxes })
+        let (arrivals, dials, estranged, unanswered_dials, handlers, mailboxes) = Default::default();
+        Arc::new(Network {
+            credentials,
+            pre_auth,
+            arrivals,
+            runtime,
+            dials,
+            estranged,
+            unanswered_dials,
+            handlers,
+            mailboxes,
+        })
     }
 
     /// Binds, and then serves in the background on the caller's runtime. Peers must spell `address` as it is given
@@ -179,6 +192,21 @@ impl Network {
         matches!(outcome, Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
+    /// Returns the peers that have not answered a dial since this was last called, not even with a refusal.
+    pub fn take_unanswered_dials(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.unanswered_dials.lock())
+    }
+
+    fn note_failed_dial(&self, to: &str, error: &io::Error) {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        let mut unanswered = self.unanswered_dials.lock();
+        if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
+            && unanswered.len() < MOST_UNANSWERED_DIALS
+        {
+            unanswered.insert(to.to_owned());
+        }
+    }
+
     pub(crate) fn link_to(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {
         self.dials.lock().get(&lane)?.get(to)?.link()
     }
@@ -232,7 +260,7 @@ impl Network {
     }
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
-        let (link, mut reader) = self.introduce_to(&to).await?;
+        let (link, mut reader) = self.introduce_to(&to).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

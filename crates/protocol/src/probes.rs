@@ -12,6 +12,7 @@ use model::HostId;
 use crate::{ClusterLayout, HEARTBEAT, Place};
 
 /// In a larger cluster only neighbours probe each other: a connection for every pair would keep it from starting.
+/// Any other link is probed once a dial on it has failed.
 const MOST_HOSTS_ALL_PROBED: u16 = 256;
 const PROBES_A_HEARTBEAT: u16 = 8;
 /// This limit leaves most of the minute within which service must resume after a link fails.

@@ -11,7 +11,7 @@
 //! | `compaction` | rewrites small and hollow files |
 //! | `mirroring` | prepares a transaction on both members |
 //! | `peers`, `fetch` | moves files between copies |
-//! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
+//! | `probes`, `unreached`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
@@ -30,6 +30,7 @@ mod server;
 mod statements;
 mod stripes;
 mod traffic;
+mod unreached;
 mod upkeep;
 
 use std::convert::Infallible;
@@ -114,6 +115,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     tokio::select! {
         failure = upkeep::run(&server) => failure,
         never = server.probes.run(&server.peers) => Ok(never),
+        never = server.unreached.run(&network, &directory) => Ok(never),
         never = server.traffic.watch() => Ok(never),
     }
 }

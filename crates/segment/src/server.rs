@@ -21,6 +21,7 @@ use crate::mirroring::Stalls;
 use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::traffic::Traffic;
+use crate::unreached::UnreachedHosts;
 
 pub struct Server {
     pub segment: SegmentId,
@@ -31,6 +32,7 @@ pub struct Server {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
+    pub unreached: UnreachedHosts,
     pub traffic: Traffic,
     load: Mutex<LoadGauge>,
     /// The prepares whose mirror is fetching too slowly, or not at all.
@@ -73,6 +75,7 @@ impl Server {
             peers,
             fetcher,
             probes,
+            unreached: UnreachedHosts::default(),
             traffic,
             load: Mutex::new(LoadGauge::new()),
             lags,
@@ -136,7 +139,7 @@ impl Server {
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             layout_version: self.probes.layout_version(),
-            unreachable: self.probes.unreachable(),
+            unreachable: [self.probes.unreachable(), self.unreached.unreachable()].concat(),
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
