@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use coordinator::IsCoordinatorStarved;
 use futures::FutureExt;
 use futures::future::select_all;
 use interconnect::{CallError, Network};
@@ -12,6 +13,8 @@ use model::call::Call;
 use model::config::ClusterConfig;
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+const STARVATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const LONGEST_STARVATION: Duration = Duration::from_secs(20);
 
 /// `None` if no leader has answered within `patience`.
 pub async fn ask<C: Call>(
@@ -23,7 +26,30 @@ pub async fn ask<C: Call>(
     ask_until(network, config, question, patience, Result::ok).await
 }
 
-/// The same for a request that the leader may refuse, and that does no harm if it is repeated.
+/// Like [`ask`], but `patience` starts afresh whenever a host says that its coordinator is waiting for a processor.
+pub async fn ask_even_if_starved<C: Call>(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    question: &C,
+    patience: Duration,
+) -> Option<C::Reply> {
+    let await_starvation = async |coordinator| {
+        let address = config.host_process_address(config.coordinator_host(coordinator));
+        loop {
+            tokio::time::sleep(STARVATION_CHECK_INTERVAL).await;
+            if matches!(network.call(&address, &IsCoordinatorStarved { coordinator }).await, Ok(true)) {
+                return;
+            }
+        }
+    };
+    let any_starves = || select_all(config.coordinator_ids().map(|id| await_starvation(id).boxed_local()));
+    tokio::select! {
+        answer = ask(network, config, question, patience + LONGEST_STARVATION) => answer,
+        () = async { while tokio::time::timeout(patience, any_starves()).await.is_ok() {} } => None,
+    }
+}
+
+/// Like [`ask`], for a request that the leader may refuse, and that does no harm if it is repeated.
 pub async fn request<C: Call>(
     network: &Arc<Network>,
     config: &ClusterConfig,

@@ -26,6 +26,7 @@ use crate::layout_file;
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
+pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
 const MOST_SESSION_THREADS: usize = 8;
@@ -110,7 +111,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     };
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
-    let control = runtime("control", CONTROL_THREADS).build()?;
+    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
     let sessions = runtime("session", threads).build()?;
     let visitors = runtime("console", 1).build()?;

@@ -15,7 +15,7 @@ use model::call::{Call, Lane};
 use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
+use protocol::{ClusterLayout, ClusterState, Member, Patience, Place, Watermark};
 use tokio::time::timeout;
 
 use crate::raft::ReplicatedLog;
@@ -23,6 +23,7 @@ use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
+const STANDBY_PATIENCE: Duration = Duration::from_secs(2);
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the log says to one host.
@@ -226,7 +227,9 @@ impl Leader {
     async fn cluster_status(&self) -> Result<ClusterStatus> {
         let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
-        let if_answering = async |peer| timeout(ROLL_CALL_PATIENCE, self.log.term_of(peer)).await.ok()?.map(|_| peer);
+        // The caller waits longer only for a leader that is itself starved.
+        let limit = Patience::given(peers.punctuality.own_lateness()).stretch(STANDBY_PATIENCE);
+        let if_answering = async |peer| timeout(limit, self.log.term_of(peer)).await.ok()?.map(|_| peer);
         let standbys = join_all(peers.others().map(if_answering));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
         let mut roster = self.roster();

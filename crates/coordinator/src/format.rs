@@ -14,7 +14,7 @@ use crate::drain::{Drain, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
-use crate::raft::Fence;
+use crate::raft::{Fence, IsCoordinatorStarved};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::ShareContinuity;
 use crate::witness_file::AskWitness;
@@ -87,4 +87,5 @@ model::formats! {
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
     #[since(V2)] call GetLayout {}
+    #[since(V2)] call IsCoordinatorStarved { 0 => coordinator: CoordinatorId }
 }

@@ -274,6 +274,7 @@ impl Leader {
                 "the horizon must not pass a live snapshot"
             );
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
+            detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
             let routes = self.routes_in_use.targets();
             detector.lock().note_routes_in_use(routes);
             let commands =

@@ -56,7 +56,7 @@ pub use leadership::{Coordinator, Leadership};
 pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
-pub use raft::{DeclareLost, last_scrub};
+pub use raft::{DeclareLost, IsCoordinatorStarved, last_scrub};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::Snapshot;
 pub use transaction::{Changes, Transaction};

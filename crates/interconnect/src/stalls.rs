@@ -17,8 +17,8 @@ use model::codec::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::Network;
 use crate::network::{CloseOnDrop, Connection};
-use crate::{CallError, Network};
 
 const ROUND: Duration = Duration::from_secs(2);
 /// A connection in use is checked this often even if it has nothing waiting to be sent.
@@ -37,13 +37,6 @@ impl Call for Echo {
     type Reply = Bytes;
     const NAME: &'static str = "link_echo";
     const LANE: Lane = Lane::Control;
-}
-
-impl Network {
-    /// Asks any process for a sign of life. It returns false if the connection fails, and true if the cluster is too old to ask.
-    pub async fn may_be_alive(self: &Arc<Self>, address: &str) -> bool {
-        matches!(self.call(address, &Echo(Bytes::new())).await, Ok(_) | Err(CallError::Refused(_)))
-    }
 }
 
 /// Watches the connections that this process dials, from now on.

@@ -10,6 +10,7 @@
 mod child;
 mod discovery;
 pub mod machine;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -112,6 +113,7 @@ pub async fn run(options: Options) -> Result<()> {
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     answer_about_versions(&network, &config, &folder);
+    starvation::answer_about_starvation(&network, &folder);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);

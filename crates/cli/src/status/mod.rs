@@ -151,7 +151,7 @@ impl Status {
         });
         let cluster_status = if could_have_leader {
             let patience = LEADER_PATIENCE + LEADER_PATIENCE_PER_SEGMENT * cluster.layout.segment_count().into();
-            leader::ask(network, config, &GetClusterStatus, patience).await
+            leader::ask_even_if_starved(network, config, &GetClusterStatus, patience).await
         } else {
             None
         };

@@ -1,15 +1,21 @@
 //! Decides when a standby stands for election.
 //!
 //! openraft's own timer stands after a fixed silence. An election ends sessions, so that timer is held back while this
-//! coordinator, or the leader's messages, have been running late. And a standby stands sooner than the timer would when
-//! the leader's host process is silent too, since then the machine has most likely gone.
+//! coordinator, or the leader's messages, have been running late. A standby also asks a silent leader's host process about
+//! it. If the leader is waiting for a processor, the standby waits too, since a successor would inherit the same load. If
+//! the host is silent as well, the machine has most likely gone, and the standby stands sooner than the timer would.
 //!
 //! Raft is safe whenever anyone stands, so nothing here bears on an answer.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::FusedFuture;
+use interconnect::CallError;
+use model::call::{Call, Lane};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Term};
 use parking_lot::Mutex;
@@ -29,13 +35,27 @@ const TIMER_SILENCE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.0 + EL
 /// A coordinator that has been held up for this long gives the leader as long again to be heard.
 const PAUSE: Duration = Duration::from_secs(1);
 const ASK_HOST_AFTER: Duration = Duration::from_millis(600);
+const HOST_PATIENCE: Duration = Duration::from_secs(5);
 /// The standbys stand this far apart, so that they do not split the vote.
 const STAGGER: Duration = Duration::from_millis(150);
+
+/// Asks a host whether its coordinator's control threads are running, or ready to run.
+pub struct IsCoordinatorStarved {
+    pub coordinator: CoordinatorId,
+}
+
+impl Call for IsCoordinatorStarved {
+    type Reply = bool;
+    const NAME: &'static str = "is_coordinator_starved";
+    const LANE: Lane = Lane::Control;
+}
 
 /// What one coordinator has seen of the others' punctuality, and of its own.
 pub struct Punctuality {
     started_at: Instant,
     lateness: Mutex<Lateness>,
+    /// That of this process's own timers alone.
+    own_lateness: Mutex<Lateness>,
     last_message: Mutex<Option<LeaderMessage>>,
 }
 
@@ -48,11 +68,25 @@ struct LeaderMessage {
 
 impl Punctuality {
     pub fn new() -> Punctuality {
-        Punctuality { started_at: Instant::now(), lateness: Mutex::default(), last_message: Mutex::default() }
+        Punctuality {
+            started_at: Instant::now(),
+            lateness: Mutex::default(),
+            own_lateness: Mutex::default(),
+            last_message: Mutex::default(),
+        }
     }
 
     pub fn patience(&self) -> Patience {
         Patience::given(self.lateness.lock().at(self.started_at.elapsed()))
+    }
+
+    pub fn own_lateness(&self) -> Duration {
+        self.own_lateness.lock().at(self.started_at.elapsed())
+    }
+
+    fn note_own_delay(&self, delay: Duration) {
+        self.note_delay(delay);
+        self.own_lateness.lock().note(self.started_at.elapsed(), delay);
     }
 
     pub fn note_delay(&self, delay: Duration) {
@@ -82,7 +116,7 @@ impl Punctuality {
 pub(super) async fn time_elections(peers: Arc<Peers>, raft: Raft, store: Store) {
     tokio::select! {
         never = hold_back_the_timer(&peers.punctuality, &raft) => match never {},
-        never = stand_when_the_host_is_lost(&peers, &raft, &store) => match never {},
+        never = consult_the_leaders_host(&peers, &raft, &store) => match never {},
     }
 }
 
@@ -95,36 +129,62 @@ async fn hold_back_the_timer(punctuality: &Punctuality, raft: &Raft) -> Infallib
         raft.runtime_config().elect(punctuality.last_message().is_none_or(is_leader_silent));
         let due = Instant::now() + LOOK_EVERY;
         tokio::time::sleep_until(due).await;
-        punctuality.note_delay(due.elapsed());
+        punctuality.note_own_delay(due.elapsed());
         if due.elapsed() >= PAUSE {
             awake_since = Instant::now();
         }
     }
 }
 
-async fn stand_when_the_host_is_lost(peers: &Peers, raft: &Raft, store: &Store) -> Infallible {
+async fn consult_the_leaders_host(peers: &Peers, raft: &Raft, store: &Store) -> Infallible {
     let punctuality = &peers.punctuality;
-    let mut dealt_with = None;
+    let mut consulted_about = None;
     loop {
         sleep(LOOK_EVERY).await;
-        let is_new_silence = |last: &LeaderMessage| last.at.elapsed() >= ASK_HOST_AFTER && dealt_with != Some(*last);
-        let Some(last) = punctuality.last_message().filter(is_new_silence) else { continue };
-        dealt_with = Some(last);
-        let turn = (usize::from(peers.me.0) + COORDINATORS - usize::from(last.leader.0)) % COORDINATORS;
-        let silence = LEASE + STAGGER * turn as u32;
-        let stand_at = (last.at + silence).max(Instant::now() + LEASE - ASK_HOST_AFTER);
-        let config = peers.directory.current();
-        let address = config.host_process_address(config.coordinator_host(last.leader));
-        if timeout(stand_at - Instant::now(), peers.network.may_be_alive(&address)).await == Ok(true) {
+        let Some(last) = punctuality.last_message() else { continue };
+        let is_still_silent = || punctuality.last_message() == Some(last) && store.image().term() == last.term;
+        if last.at.elapsed() < ASK_HOST_AFTER || !is_still_silent() {
             continue;
         }
-        tokio::time::sleep_until(stand_at).await;
-        punctuality.note_delay(stand_at.elapsed());
-        let is_unchanged = punctuality.last_message() == Some(last) && store.image().term() == last.term;
-        if is_unchanged && punctuality.patience().is_ordinary() {
-            tracing::info!("coordinator {} and its host are silent", last.leader);
-            // If Raft has stopped, `next_election` says so.
-            let _ = raft.trigger().elect(true).await;
+        // Standing early is considered only once in each silence.
+        let is_first_question = consulted_about.replace(last) != Some(last);
+        let turn = (usize::from(peers.me.0) + COORDINATORS - usize::from(last.leader.0)) % COORDINATORS;
+        let stand_at = (last.at + LEASE + STAGGER * turn as u32).max(Instant::now() + LEASE - ASK_HOST_AFTER);
+        let stand = async {
+            tokio::time::sleep_until(stand_at).await;
+            punctuality.note_own_delay(stand_at.elapsed());
+            if is_first_question && is_still_silent() && punctuality.patience().is_ordinary() {
+                tracing::info!("coordinator {} and its host are silent", last.leader);
+                // If Raft has stopped, `next_election` says so.
+                let _ = raft.trigger().elect(true).await;
+            }
+        };
+        let mut stand = pin!(stand.fuse());
+        let mut answer = pin!(is_starved(peers, last.leader));
+        let answer = loop {
+            tokio::select! {
+                biased;
+                answer = &mut answer => break answer,
+                () = &mut stand => {}
+            }
+        };
+        match answer {
+            // The silence so far counts as lateness, although it has yet to end.
+            Some(true) if is_still_silent() => punctuality.note_delay(last.at.elapsed()),
+            None if is_first_question && !stand.is_terminated() => stand.await,
+            _ => {}
         }
+    }
+}
+
+/// `None` if the host does not answer.
+async fn is_starved(peers: &Peers, coordinator: CoordinatorId) -> Option<bool> {
+    let config = peers.directory.current();
+    let address = config.host_process_address(config.coordinator_host(coordinator));
+    match timeout(HOST_PATIENCE, peers.network.call(&address, &IsCoordinatorStarved { coordinator })).await.ok()? {
+        Ok(is_starved) => Some(is_starved),
+        // The cluster version is too old for this question.
+        Err(CallError::Refused(_)) => Some(false),
+        Err(CallError::NotSent(_) | CallError::Lost(_)) => None,
     }
 }

@@ -38,7 +38,7 @@ use tokio::sync::{SetOnce, watch};
 pub use self::bounds::check_size;
 pub use self::confirm::Verdict;
 use self::disk::Disk;
-pub use self::election::Punctuality;
+pub use self::election::{IsCoordinatorStarved, Punctuality};
 pub use self::fence::Fence;
 pub use self::machine::Applied;
 use self::machine::Machine;

@@ -34,6 +34,7 @@ pub(super) struct Hosts {
     /// The host of the last leader, if it was silent before this one was elected.
     silent_at_election: Option<HostId>,
     have_most_answered: bool,
+    leaders_lateness: Duration,
     patience: Patience,
 }
 
@@ -57,6 +58,10 @@ impl Hosts {
         self.silent_at_election = Some(host);
     }
 
+    pub fn note_leaders_lateness(&mut self, lateness: Duration) {
+        self.leaders_lateness = lateness;
+    }
+
     /// Leaves the last `gap` out of every silence.
     pub fn excuse(&mut self, now: Duration, gap: Duration) {
         self.hosts.values_mut().for_each(|host| host.heard_at = now.min(host.heard_at + gap));
@@ -71,7 +76,8 @@ impl Hosts {
         let count = latenesses.len();
         if count > 0 {
             let late_hosts = FEWEST_LATE_HOSTS.max(count / 8 + 1).min(count);
-            self.patience = Patience::given(*latenesses.select_nth_unstable(count - late_hosts).1);
+            let of_hosts = *latenesses.select_nth_unstable(count - late_hosts).1;
+            self.patience = Patience::given(of_hosts.max(self.leaders_lateness));
         }
         self.have_most_answered = 2 * self.hosts.values().filter(|host| host.has_answered).count() > count;
     }

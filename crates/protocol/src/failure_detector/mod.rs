@@ -76,6 +76,11 @@ impl FailureDetector {
         self.sightings.hosts.note_silent_at_election(host);
     }
 
+    /// How late the leader's own timers have lately been. A starved leader hears everyone late.
+    pub fn note_leaders_lateness(&mut self, lateness: Duration) {
+        self.sightings.hosts.note_leaders_lateness(lateness);
+    }
+
     /// The hosts that have been silent for long enough that reads should avoid them. They keep their roles for now.
     pub fn suspects(&self, now: Duration) -> BTreeSet<HostId> {
         self.sightings.hosts.suspects(now)
