@@ -22,6 +22,8 @@ model::formats! {
         2 => is_full: bool,
         3 => footer: Extent,
         4 => columns: Pageable<Vec<ColumnSummary>>,
+        #[since(V2)] 5 => sorted_by: Vec<ColumnNumber>,
+        #[since(V2)] 6 => base_bytes: u64,
     }
 
     struct ColumnSummary {

@@ -17,6 +17,8 @@ mod partitions;
 mod random_faults;
 mod releases;
 mod restart;
+mod resumption;
+mod rewrites;
 mod upgrade;
 mod workload;
 
