@@ -26,7 +26,7 @@ So the bug is as old as the interconnect. Mirror reads only exposed it: they put
 
 **Links between processes do not use BBR.** Where it is the default they ask for CUBIC, or Reno if that is not permitted. Any other default is left alone. Clients' connections are not touched.
 
-**A connection that crawls, for whatever reason, is replaced** (`interconnect/src/stalls.rs`). The dialler sends an empty echo on each connection that has unsent data, and every 10 s on one that is merely in use.
+**A connection that crawls, for whatever reason, is replaced** (`interconnect/src/stalls.rs`). The dialler sends an empty echo on each connection that has unsent data, and every 10 s on one that is merely in use for anything but control messages.
 While no reply comes and the connection moves under 1 Mbit/s, it dials the peer again every 2 s and echoes 256 KiB. Three quick trials in a row close the old connection. Its statements are run again, on a new one.
 
 Considered, and not built:

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memory::Reservation;
 use memory::packing::NarrowBatch;
 use model::call::Address;
-use model::{QueryId, Result, Site, SqlError};
+use model::{QueryId, Result, Site, SqlError, Term};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -173,6 +173,7 @@ struct Register {
     ended: [HashSet<MailboxKey>; 2],
     /// Mailboxes that had rows and no plan at the last sweep.
     unclaimed: HashSet<MailboxKey>,
+    latest_term: Term,
 }
 
 impl Mailboxes {
@@ -182,8 +183,14 @@ impl Mailboxes {
         if register.ended.iter().any(|ended| ended.contains(&(query, here))) {
             return None;
         }
+        register.latest_term = register.latest_term.max(query.term);
         let make = || Arc::new(Mailbox { query, here, state: Mutex::default() });
         Some(register.live.entry((query, here)).or_insert_with(make).clone())
+    }
+
+    /// The latest leader's term from which a query has arrived.
+    pub fn latest_term(&self) -> Term {
+        self.0.lock().latest_term
     }
 
     pub fn get(&self, key: MailboxKey) -> Option<Arc<Mailbox>> {

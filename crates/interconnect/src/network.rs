@@ -23,6 +23,8 @@ use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
+const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
@@ -118,10 +120,12 @@ impl Network {
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
-    async fn introduce_to(&self, to: &str) -> io::Result<(CloseOnDrop, FrameReader)> {
+    async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
         let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
         stream.set_nodelay(true)?;
-        match timeout(HANDSHAKE_TIMEOUT, self.credentials.answer(&mut stream, to)).await? {
+        let limit =
+            if matches!(lane, Lane::Queries | Lane::Rows) { HANDSHAKE_TIMEOUT_FOR_QUERIES } else { HANDSHAKE_TIMEOUT };
+        match timeout(limit, self.credentials.answer(&mut stream, to)).await? {
             Ok(()) => drop(self.estranged.lock().remove(to)),
             Err(error) => {
                 if error.kind() == io::ErrorKind::PermissionDenied && self.estranged.lock().insert(to.to_owned()) {
@@ -131,7 +135,7 @@ impl Network {
             }
         }
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
-        let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.connect(stream))).await??;
+        let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
@@ -166,7 +170,7 @@ impl Network {
             } else {
                 let runtime = Handle::try_current().ok().or_else(|| self.runtime.get().cloned());
                 let runtime = runtime.expect("a network that dials from outside a runtime has listened");
-                let task = runtime.spawn(self.clone().dial(to.to_owned()));
+                let task = runtime.spawn(self.clone().dial(to.to_owned(), lane));
                 let dial = task.map(|joined| joined.map_err(io::Error::other).flatten().map_err(Arc::new));
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
@@ -244,13 +248,15 @@ impl Network {
     }
 
     /// Begins a check of each connection that has something waiting to be sent, or that has been used since its last
-    /// check if that was more than `routine` ago.
+    /// check if that was more than `routine` ago. The control lane is spared the second kind, so that an idle cluster stays quiet.
     pub(crate) fn connections_to_check(&self, routine: Duration) -> Vec<(Address, Connection)> {
         let now = Instant::now();
         let mut due = Vec::new();
-        for (address, Dialled { dial, last_used, last_checked }) in self.dials.lock().values_mut().flatten() {
+        let mut dials = self.dials.lock();
+        let all = dials.iter_mut().flat_map(|(lane, dials)| dials.iter_mut().map(move |dialled| (*lane, dialled)));
+        for (lane, (address, Dialled { dial, last_used, last_checked })) in all {
             let Some(Ok(connection)) = dial.peek() else { continue };
-            let is_routine = *last_used > *last_checked && now >= *last_checked + routine;
+            let is_routine = lane != Lane::Control && *last_used > *last_checked && now >= *last_checked + routine;
             if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {
                 *last_checked = now;
                 due.push((address.clone(), connection.clone()));
@@ -259,8 +265,9 @@ impl Network {
         due
     }
 
-    pub(crate) async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
-        let (link, mut reader) = self.introduce_to(&to).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
+    pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
+        let (link, mut reader) =
+            self.introduce_to(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

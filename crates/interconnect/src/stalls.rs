@@ -87,7 +87,9 @@ async fn check(network: &Arc<Network>, address: Address, connection: Connection,
 async fn is_new_connection_quick(network: &Arc<Network>, address: &str, turn: &Mutex<()>) -> bool {
     // Trials take turns, so that they neither slow each other nor add much to a full network or a busy peer.
     let _turn = turn.lock().await;
-    let Ok(Ok(trial)) = timeout(LONGEST_DIAL, network.clone().dial(address.to_owned())).await else { return false };
+    let Ok(Ok(trial)) = timeout(LONGEST_DIAL, network.clone().dial(address.to_owned(), Echo::LANE)).await else {
+        return false;
+    };
     let _close = CloseOnDrop(trial.link.clone());
     trial.link.discard_unsent_on_close();
     let echo = Echo(vec![0; TRIAL_BYTES].into());

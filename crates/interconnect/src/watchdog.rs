@@ -5,7 +5,7 @@
 //! waited a while asks the other whether it is still at work. Only progress rests on this clock, never an answer.
 //!
 //! On a full network, the question, the query's plan and the end of a stream can each spend a long time in a queue, and a starved
-//! segment answers late. So a question is awaited while its link is still sending, or is open to a segment, and a site gets longer if a plan or an end may be on its way.
+//! peer answers late. So a question is awaited while its link stays open, and a site gets longer if a plan or an end may be on its way.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -94,13 +94,15 @@ fn statuses(network: &Network, keys: Vec<MailboxKey>) -> Vec<Status> {
 /// Returns a status for each wait, or nothing if the peer cannot be reached.
 async fn ask(network: &Arc<Network>, address: &str, waits: &[(Arc<Mailbox>, Site)]) -> Vec<Status> {
     let question = AtWork(waits.iter().map(|(mailbox, site)| (mailbox.query, *site)).collect());
-    // A segment whose kernel keeps the link open may be starved, and if it is paused the leader ends these queries.
-    // Nothing else would end those of a paused coordinator.
-    let awaits_segment =
-        |(mailbox, site): &(Arc<Mailbox>, Site)| *site != Site::Coordinator && mailbox.awaited().contains_key(site);
+    // A peer whose kernel keeps the link open may be starved. If a segment is paused instead, the leader ends these queries.
+    // If the leader is, another takes over, and the old one's queries are not worth waiting for.
+    let is_worth_waiting = |(mailbox, site): &(Arc<Mailbox>, Site)| {
+        mailbox.query.term >= network.mailboxes.latest_term() && mailbox.awaited().contains_key(site)
+    };
     let may_yet_answer = || {
-        let link = network.link_to(address, AtWork::LANE).filter(|link| !link.is_closed());
-        link.is_some_and(|link| link.is_sending() || waits.iter().any(awaits_segment))
+        // If the dial or the link fails, so does the question.
+        network.link_to(address, AtWork::LANE).is_some_and(|link| link.is_sending())
+            || waits.iter().any(is_worth_waiting)
     };
     let mut call = std::pin::pin!(network.call(address, &question));
     for _ in 0..LONGEST_QUESTION {

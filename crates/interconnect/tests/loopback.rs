@@ -163,6 +163,29 @@ impl Call for Echo {
     const LANE: Lane = Lane::Files;
 }
 
+#[tokio::test]
+async fn a_sender_that_is_starved_for_a_while_is_not_taken_for_one_that_has_gone() {
+    let sites = [Site::Segment(SegmentId(0)), Site::Coordinator];
+    let (here, address) = peer(1).await;
+    // This peer has one thread, so while that sleeps only its kernel answers.
+    let starved = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (there, its_address) = starved.spawn(peer(1)).await.unwrap();
+    let routes = vec![(sites[0], address), (sites[1], its_address)];
+    let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
+    let open = |network: &Arc<Network>, site| {
+        network.streams(id, site, routes.clone(), 1 << 20, 2, Account::standalone(1 << 30))
+    };
+    let receiver = open(&here, sites[0]).receiver(MOTION, &sites[1..]);
+    let sender = open(&there, sites[1]).sender(MOTION, &sites[..1]);
+    starved.spawn(async move {
+        std::thread::sleep(std::time::Duration::from_secs(16));
+        sender.send(0, &numbers(0..10), true).await.unwrap();
+    });
+    let rows = receiver.next().await;
+    starved.shutdown_background();
+    assert_eq!(rows.unwrap().unwrap().rows(), 10);
+}
+
 /// Holds this process's connections to `address` to 20 kB a second, as BBR does after a spell of loss.
 fn make_connections_crawl(address: &str) {
     use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};

@@ -57,6 +57,21 @@ async fn a_busy_hosts_reads_move_to_its_mirror_unasked() {
 }
 
 #[tokio::test]
+async fn a_young_read_leaves_a_silent_host_without_waiting_for_the_failover() {
+    let (cluster, session) = loaded_cluster(4).await;
+    // On a busy machine the leader is slower to suspect a host, and the read may no longer be young by then.
+    eventually("a read starts again on the other copies", async || {
+        let host = cluster.await_health().await.on_host("h3");
+        assert_eq!(session.value(CHECK).await, after_loads(1));
+        host.pause();
+        assert_eq!(session.value(CHECK).await, after_loads(1));
+        host.resume();
+        cluster.logs().iter().any(|(_, log)| log.contains("a host has fallen silent")).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_tail_never_answers() {
     let (cluster, session) = loaded_cluster(3).await;
     // A tail fetches one file at once, and at this rate no more.
