@@ -186,7 +186,7 @@ impl Leader {
         effort: Effort,
     ) -> Result<Option<SegmentId>> {
         let route = self.route_for(txn, segment).await?;
-        let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
+        let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new(), is_mirrored: false };
         let call = Compact {
             table: table.clone(),
             storage,

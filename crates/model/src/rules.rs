@@ -245,10 +245,12 @@ pub enum Rule {
     HashedWindowPartitions,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
-    /// Lets a load or a large cluster's motion borrow memory for larger messages, and has fewer segments parse a COPY.
+    /// Lets a load, a large cluster's motion or one with many workers borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,
+    /// Has a large redistribution sort its rows for the receiver's buckets or join partitions too, which then store them as they come.
+    PartitionedMotion,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.

@@ -137,7 +137,7 @@ impl Statement {
             for (storage, writes) in &tables {
                 conflicts::check(&|file| manifest.entry(*storage, file).cloned(), writes)?;
             }
-            transaction.add(current, tables);
+            transaction.add(current, tables)?;
             Ok(true)
         })
     }
