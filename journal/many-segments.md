@@ -86,7 +86,7 @@ A cluster of that size now sends them every 10 s, and so finds a slow link up to
 
 250 hosts of one segment held on 12 machines. 1,000 did not: the probes' first dials, one for each pair of hosts, swamped the handshakes, and
 starting took 296 s. Above 256 hosts only neighbours now probe each other, so there **a cut between two other hosts is not routed around**,
-and queries that need that link fail until it heals.
+and queries that need that link fail until it heals. [A failed dial now starts a probe](slow-or-dead.md).
 
 400 segments also ran the close rightly on one machine, with 10 million events. The skewed join failed its check there, at 2.25:
 statistics keep no key with less than 0.1% of the rows, which is 0.4 of a segment's share.
