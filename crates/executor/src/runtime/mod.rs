@@ -17,5 +17,6 @@ mod pipeline;
 pub mod progress;
 mod recursive;
 mod reencode;
+mod rounds;
 mod run;
 mod scan_hints;
