@@ -15,7 +15,7 @@ use model::call::{Call, Lane};
 use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
+use protocol::{ClusterLayout, ClusterState, Command, Member, Place, Watermark};
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -51,6 +51,7 @@ impl Call for AwaitAssignment {
 }
 
 /// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no heartbeats.
+/// The leader assigns it again if the segment has no primary.
 pub struct CheckWatermark {
     /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
     pub config_digest: ConfigDigest,
@@ -196,7 +197,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
                 return Err(impossible());
             }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
-            Ok(leader.confirm_and_check_log().await?.is_none())
+            let is_known = leader.confirm_and_check_log().await?.is_none();
+            if is_known {
+                leader.recall_copy_if_needed(segment, host).await;
+            }
+            Ok(is_known)
         }
     });
     let asked = coordinator.clone();
@@ -220,6 +225,15 @@ impl Leader {
             copy.is_in_sync = copy.is_member && heartbeats.has_two_whole_copies(&applied.state, copy.segment);
         }
         roster
+    }
+
+    /// Starts a dropped copy again if its segment has no primary. Its host has kept the folder, which may be the last
+    /// whole one. If the proposal fails, the host's next question repeats it.
+    async fn recall_copy_if_needed(&self, segment: SegmentId, host: HostId) {
+        if self.applied().state.membership(segment).primary.is_none() {
+            tracing::info!("recalling the copy of segment {segment} that host {host} has kept");
+            self.log.propose(self.term(), vec![Command::AddCopy { segment, host }]).await;
+        }
     }
 
     async fn cluster_status(&self) -> Result<ClusterStatus> {

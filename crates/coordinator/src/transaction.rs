@@ -19,6 +19,7 @@ use model::{StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote, Watermark,
+    WriteSetDigest,
 };
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
@@ -186,13 +187,16 @@ impl Transaction {
         answer: &mut Option<oneshot::Sender<Result<CommitNumber>>>,
     ) -> Result<CommitNumber> {
         let leader = self.leader.clone();
+        let first_asked_in = leader.applied().state.epoch();
         loop {
+            let (prepared_in, digests) = leader.while_leading(self.prepare(changes, first_asked_in)).await?;
             let record = CommitRecord {
                 txn: self.id,
-                prepared_in: leader.while_leading(self.prepare(changes)).await?,
+                prepared_in,
                 segments: changes.writes.keys().map(|segment| u32::from(segment.0)).collect(),
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
+                digests,
             };
             leader.refuse_if_log_has_lost_commits().await?;
             debug_assert!(
@@ -218,8 +222,12 @@ impl Transaction {
         }
     }
 
-    /// Returns the epoch in which every touched segment has prepared.
-    async fn prepare(&self, changes: &Changes) -> Result<Epoch> {
+    /// Returns the epoch in which every touched segment has prepared, and the digests that came with the votes.
+    async fn prepare(
+        &self,
+        changes: &Changes,
+        first_asked_in: Epoch,
+    ) -> Result<(Epoch, Vec<(SegmentId, WriteSetDigest)>)> {
         let leader = &self.leader;
         let mut unmirrored_since = None;
         loop {
@@ -228,13 +236,13 @@ impl Transaction {
             let has_changed = |now: &ClusterState| {
                 changes.writes.keys().any(|segment| now.membership(*segment).epoch > state.epoch())
             };
-            match state.prepares(self.id, &changes.writes) {
+            match state.prepares(self.id, &changes.writes, first_asked_in) {
                 Ok(prepares) => {
                     unmirrored_since = None;
                     let votes = try_join_all(prepares.into_iter().map(|(place, prepare)| self.ask(place, prepare)));
                     tokio::select! {
                         votes = votes => match votes {
-                            Ok(_) => return Ok(state.epoch()),
+                            Ok(digests) => return Ok((state.epoch(), digests.into_iter().flatten().collect())),
                             Err(Setback::Fatal(error)) => return Err(error),
                             Err(Setback::TryAgain) => {}
                         },
@@ -252,9 +260,10 @@ impl Transaction {
         }
     }
 
-    async fn ask(&self, primary: Place, prepare: Prepare) -> Result<(), Setback> {
+    async fn ask(&self, primary: Place, prepare: Prepare) -> Result<Option<(SegmentId, WriteSetDigest)>, Setback> {
         match self.leader.log.peers.network.call(&self.leader.address_of(primary), &prepare).await {
-            Ok(Vote::Prepared) => Ok(()),
+            Ok(Vote::Prepared) => Ok(None),
+            Ok(Vote::PreparedAs(digest)) => Ok(Some((prepare.segment, digest))),
             Ok(Vote::Superseded) | Err(CallError::NotSent(_) | CallError::Lost(_)) => Err(Setback::TryAgain),
             Err(CallError::Refused(error)) => Err(Setback::Fatal(error)),
         }

@@ -19,7 +19,7 @@ use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
-use crate::takeover::{TenureHistory, WorkPosition};
+use crate::takeover::{TenureHistory, WorkPosition, WriteSetDigest};
 use crate::{
     ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
 };
@@ -61,6 +61,7 @@ model::formats! {
     }
 
     newtype TenureHistory(Vec<(CommitNumber, Epoch)>)
+    newtype WriteSetDigest(u64)
     struct WorkPosition { 0 => tenure: Epoch, 1 => change: u64 }
 
     call Heartbeat {
@@ -75,6 +76,7 @@ model::formats! {
         8 => probes: Option<ProbePlan>,
         9 => version: FormatVersion,
         10 => defers_backfill: bool,
+        #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
     }
 
     newtype Declined(Watermark)
@@ -110,9 +112,10 @@ model::formats! {
         2 => last_commit: CommitNumber,
         3 => txn: TxnId,
         4 => statements: RoaringBitmap,
+        #[since(V2)] 84 => wants_digest: bool,
     }
 
-    enum Vote { 0 => Prepared, 1 => Superseded }
+    enum Vote { 0 => Prepared, 1 => Superseded, #[since(V2)] 84 => PreparedAs(0 => digest: WriteSetDigest) }
 
     call Compact {
         0 => table: Arc<Table>,
@@ -170,6 +173,7 @@ model::formats! {
         2 => segments: RoaringBitmap,
         3 => storages: Vec<StorageId>,
         4 => catalog: Vec<CatalogChange>,
+        #[since(V2)] 84 => digests: Vec<(SegmentId, WriteSetDigest)>,
     }
 
     enum Rejection { 0 => Superseded, 1 => Failed(0 => sql_error: SqlError) }
@@ -178,6 +182,7 @@ model::formats! {
         0 => membership: Membership,
         1 => settled: CommitNumber,
         2 => chain: Vector<(CommitNumber, TxnId)>,
+        #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
     }
 
     struct ClusterState {
@@ -204,19 +209,20 @@ struct StoredCommit {
     segments: RoaringBitmap,
     storages: Vec<StorageId>,
     catalog: Vec<CatalogChange>,
+    digests: Vec<(SegmentId, WriteSetDigest)>,
 }
 
 impl From<StoredCommit> for CommitRecord {
-    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog }: StoredCommit) -> Self {
-        CommitRecord { txn, prepared_in, segments, storages, catalog }
+    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog, digests }: StoredCommit) -> Self {
+        CommitRecord { txn, prepared_in, segments, storages, catalog, digests }
     }
 }
 
 impl Format for CommitRecord {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        let CommitRecord { txn, prepared_in, mut segments, storages, catalog } = self.clone();
+        let CommitRecord { txn, prepared_in, mut segments, storages, catalog, digests } = self.clone();
         segments.optimize();
-        StoredCommit { txn, prepared_in, segments, storages, catalog }.encode(encoder)
+        StoredCommit { txn, prepared_in, segments, storages, catalog, digests }.encode(encoder)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {

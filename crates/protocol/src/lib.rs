@@ -47,7 +47,7 @@ pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
-pub use takeover::{Label, Reception, TenureHistory, WorkPosition};
+pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timing::HEARTBEAT;
 pub use witnesses::{WITNESS_PATIENCE, WitnessUpdate, Witnesses};
 pub use write_gate::WriteGate;

@@ -9,7 +9,7 @@ use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
-use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark};
+use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
@@ -23,6 +23,8 @@ pub struct Heartbeat {
     pub after: CommitNumber,
     /// The rest of the chain, to its end.
     pub commits: Vec<(CommitNumber, TxnId)>,
+    /// The digests that the log has of those commits' write sets.
+    pub digests: Vec<(CommitNumber, WriteSetDigest)>,
     /// The copy follows only if one of these covers its watermark.
     pub terms: Vec<TermRecord>,
     /// The open transactions. They were listed before the chain was read, so a transaction that had begun, and is
@@ -142,12 +144,15 @@ pub struct Prepare {
     pub txn: TxnId,
     /// The statements whose writes count.
     pub statements: RoaringBitmap,
+    /// Set if an earlier primary was asked too. A yes is then [`Vote::PreparedAs`].
+    pub wants_digest: bool,
 }
 
 /// An error instead of a vote means that the transaction cannot commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vote {
     Prepared,
+    PreparedAs(WriteSetDigest),
     /// The epoch is over, or is about to be. Ask again under the next.
     Superseded,
 }

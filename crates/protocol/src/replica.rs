@@ -10,6 +10,7 @@ use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
 use crate::{
     Declined, Heartbeat, Incarnation, Label, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark,
+    WriteSetDigest,
 };
 
 /// A copy's data, as far as the protocol cares.
@@ -20,6 +21,8 @@ pub trait CommitStore {
     fn watermark(&self) -> Option<Watermark>;
     /// The label of a prepared transaction's write set.
     fn label(&self, txn: TxnId) -> Label;
+    /// `None` if the transaction is not prepared here.
+    fn digest(&self, txn: TxnId) -> Option<WriteSetDigest>;
     /// Makes a prepared transaction the next link. Returns false, and does nothing, if it is not prepared here.
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool;
     /// Throws away whatever ended transactions have left that is not part of the chain.
@@ -100,10 +103,7 @@ impl Replica {
         let mut previous = heartbeat.after;
         for &(commit, txn) in &heartbeat.commits {
             if store.applied() == previous {
-                // A write set that a later primary prepared again is as good as none: the copy needs a manifest.
-                let tenures = heartbeat.membership.tenures.as_ref();
-                let is_outdated = tenures.is_some_and(|tenures| !tenures.may_apply(store.label(txn), commit));
-                if is_outdated || !store.commit(commit, txn) {
+                if is_superseded(heartbeat, store, commit, txn) || !store.commit(commit, txn) {
                     break;
                 }
                 assert!(store.applied() >= commit, "a store that accepts a commit must have applied it");
@@ -184,6 +184,13 @@ impl Replica {
     }
 }
 
+/// Whether a later primary may have committed another write set than the store's. If so, the copy needs a manifest.
+fn is_superseded(heartbeat: &Heartbeat, store: &impl CommitStore, commit: CommitNumber, txn: TxnId) -> bool {
+    let tenures = heartbeat.membership.tenures.as_ref();
+    tenures.is_some_and(|tenures| !tenures.may_apply(store.label(txn), commit))
+        && !heartbeat.digests.iter().any(|&(of, digest)| of == commit && store.digest(txn) == Some(digest))
+}
+
 fn ready_if(is_current: bool) -> Readiness {
     if is_current { Readiness::Ready } else { Readiness::Behind }
 }
@@ -196,12 +203,14 @@ fn ready_if(is_current: bool) -> Readiness {
 pub struct Preparation {
     epoch: Epoch,
     waiting_for: Vec<Option<Member>>,
+    digest: Option<WriteSetDigest>,
 }
 
 impl Preparation {
-    pub fn new(replica: &Replica) -> Preparation {
+    /// `digest` is that of the write set, if the call wants it.
+    pub fn new(replica: &Replica, digest: Option<WriteSetDigest>) -> Preparation {
         let Membership { epoch, primary, mirror, .. } = replica.membership;
-        Preparation { epoch, waiting_for: vec![primary, mirror] }
+        Preparation { epoch, waiting_for: vec![primary, mirror], digest }
     }
 
     /// Records that `process` has flushed the transaction. A late reply from a replaced or restarted mirror says
@@ -215,6 +224,6 @@ impl Preparation {
         if replica.membership.epoch != self.epoch {
             return Some(Vote::Superseded);
         }
-        self.waiting_for.is_empty().then_some(Vote::Prepared)
+        self.waiting_for.is_empty().then_some(self.digest.map_or(Vote::Prepared, Vote::PreparedAs))
     }
 }

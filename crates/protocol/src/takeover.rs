@@ -7,7 +7,8 @@
 //! What does need care is that two primaries can now prepare one transaction, and their write sets need not be the same
 //! bytes. So such a write set is *labelled* with the tenure that prepared it, as Paxos labels a value with its ballot.
 //!
-//! Invariant: a copy applies a labelled write set only if it is of the tenure in which the transaction committed.
+//! Invariant: a copy applies a labelled write set only if it is of the tenure in which the transaction committed, or
+//! has the digest that the commit record gives.
 
 use model::{CommitNumber, Epoch};
 
@@ -47,6 +48,13 @@ impl WorkPosition {
 /// The tenure that prepared a write set. It is `None` if the transaction's statements were never mirrored, so that no
 /// other process can have prepared it.
 pub type Label = Option<Epoch>;
+
+/// A hash of a write set, without its label.
+///
+/// The log records it when more than one primary was asked to prepare a transaction. A copy whose label is outdated can
+/// then tell whether it holds what committed, which matters if it is the last copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteSetDigest(pub u64);
 
 /// When each of a segment's recent tenures began: the last commit before it, and the tenure. Oldest first.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -131,6 +131,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     let writes = prepare_here(server, call).await?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.store.accept(writes.clone())?;
+    let digest = call.wants_digest.then(|| writes.digest()).transpose()?;
 
     let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
     let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(server, mirror, call.epoch, &request)) };
@@ -138,7 +139,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"
     );
-    let mut preparation = Preparation::new(&replica);
+    let mut preparation = Preparation::new(&replica, digest);
     let mut changes = server.replica.subscribe();
     tokio::select! {
         flushed = both => {

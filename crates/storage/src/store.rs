@@ -21,7 +21,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark};
+use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark, WriteSetDigest};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -540,6 +540,11 @@ impl CommitStore for &Store {
 
     fn label(&self, txn: TxnId) -> Label {
         self.state.lock().logged.prepared.get(&txn)?.label
+    }
+
+    fn digest(&self, txn: TxnId) -> Option<WriteSetDigest> {
+        let writes = self.state.lock().logged.prepared.get(&txn)?.clone();
+        writes.digest().ok()
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use columnar::FileSummary;
 use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
-use protocol::Label;
+use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conflicts::Move;
 
@@ -144,6 +145,11 @@ impl WriteSet {
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")
             .hint("Split it, or build a new table with CREATE TABLE AS."))
+    }
+
+    pub fn digest(&self) -> Result<WriteSetDigest> {
+        let bytes = codec::to_bytes(&WriteSet { label: None, ..self.clone() });
+        Ok(WriteSetDigest(xxh3_64(&bytes.map_err(|error| error.into_sql_error("cannot encode a write set"))?)))
     }
 
     /// Its new files, and the bases of those that are patches.

@@ -70,6 +70,20 @@ async fn copies_damaged_while_the_cluster_was_stopped_are_repaired_without_being
 }
 
 #[tokio::test]
+async fn a_dropped_copy_that_its_host_has_kept_is_recalled_when_both_homes_are_lost() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let status = cluster.status().await;
+    cluster.down().await;
+    let homes = status.copies_of(0).0;
+    let elsewhere = status.select(|it| it.segment.is_some() && homes.iter().all(|home| home.host != it.host));
+    fs::rename(&homes[0].dir, elsewhere.0[0].dir.with_file_name(homes[0].dir.file_name().unwrap())).unwrap();
+    fs::remove_dir_all(&homes[1].dir).unwrap();
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value(CHECK).await, after_loads(1));
+}
+
+#[tokio::test]
 async fn a_block_that_is_damaged_on_both_copies_is_an_error_and_never_a_wrong_row() {
     let (cluster, session) = loaded_cluster(3).await;
     cluster.status().await.copies_of(0).0.iter().flat_map(data_files).for_each(|file| scribble_on(&file));

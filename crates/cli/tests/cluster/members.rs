@@ -66,6 +66,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         membership: Membership { epoch: Epoch(epoch), ..Membership::default() },
         after: CommitNumber(0),
         commits: Vec::new(),
+        digests: Vec::new(),
         terms: Vec::new(),
         open: OpenTransactions { term: Term(term), ..OpenTransactions::default() },
         horizon: CommitNumber(0),

@@ -258,7 +258,7 @@ impl FailureDetector {
             };
             let membership = state.membership(segment);
             if has_flushed(membership.primary) && has_flushed(membership.mirror) {
-                is_useful |= link > state.settled(segment);
+                is_useful |= state.next_to_trim(segment, settled).is_some();
             } else {
                 except.insert(u32::from(segment.0));
             }

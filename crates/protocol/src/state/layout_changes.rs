@@ -8,9 +8,8 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
 use model::config::COORDINATORS;
-use model::{CommitNumber, CoordinatorId, HostId, Result, SegmentId, Slot};
+use model::{CoordinatorId, HostId, Result, SegmentId, Slot};
 
 use super::{ClusterState, Segment};
 use crate::layout::{refusal, require};
@@ -40,7 +39,7 @@ impl ClusterState {
         for (position, homes) in layout.homes.iter().enumerate() {
             if position == self.segments.len() {
                 let membership = Membership { copies: homes.to_vec(), ..Membership::default() };
-                self.segments.push_back(Segment { membership, settled: CommitNumber(0), chain: Vector::new() });
+                self.segments.push_back(Segment { membership, ..Segment::default() });
             } else if self.layout.homes[position] != *homes {
                 let copies = &mut self.segments[position].membership.copies;
                 assert_eq!(copies[..2], self.layout.homes[position], "a segment's first copies are its homes");

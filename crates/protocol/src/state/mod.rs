@@ -22,8 +22,12 @@ use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
     ClusterLayout, Heartbeat, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
-    TxnStatus, Watermark,
+    TxnStatus, Watermark, WriteSetDigest,
 };
+
+/// From cluster version 2, a chain keeps this many links even when both members have flushed them. If both disks are
+/// then lost, one that is restored from a moment when it had only prepared the last commits can still apply them.
+const SPARE_LINKS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
@@ -49,6 +53,7 @@ pub enum Command {
         place: Place,
     },
     /// Raises the horizon, and trims the commits up to `settled` from the chain of each segment not in `except`.
+    /// A few links are always kept.
     Tidy {
         horizon: CommitNumber,
         settled: CommitNumber,
@@ -77,6 +82,8 @@ pub struct CommitRecord {
     pub segments: RoaringBitmap,
     pub storages: Vec<StorageId>,
     pub catalog: Vec<CatalogChange>,
+    /// Those that came with the votes. There are none unless a primary changed while the transaction was preparing.
+    pub digests: Vec<(SegmentId, WriteSetDigest)>,
 }
 
 /// Why a command changed nothing.
@@ -88,12 +95,14 @@ pub enum Rejection {
     Failed(SqlError),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Segment {
     pub(crate) membership: Membership,
     /// The latest commit that has been trimmed from the front of `chain`.
     pub(crate) settled: CommitNumber,
     pub(crate) chain: Vector<(CommitNumber, TxnId)>,
+    /// For the links of `chain` whose records had one.
+    pub(crate) digests: Vec<(CommitNumber, WriteSetDigest)>,
 }
 
 /// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
@@ -221,7 +230,7 @@ impl ClusterState {
     ) -> Heartbeat {
         let terms = declined.map(|watermark| watermark.txn.term).into_iter().chain([open.term]);
         let terms = terms.filter_map(|term| self.term_record(term)).collect();
-        let Segment { membership, chain, .. } = self.segment(segment);
+        let Segment { membership, chain, digests, .. } = self.segment(segment);
         let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
         let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
         commits.reverse();
@@ -237,6 +246,7 @@ impl ClusterState {
             membership: membership.clone(),
             after,
             commits,
+            digests: digests.iter().copied().filter(|(commit, _)| *commit > after).collect(),
             terms,
             open,
             horizon: self.horizon,
@@ -248,18 +258,23 @@ impl ClusterState {
     }
 
     /// The calls that must all vote yes before a record with `prepared_in: self.epoch()` is proposed, and where to
-    /// send each. Fails with the first segment that lacks a member.
+    /// send each. Fails with the first segment that lacks a member. `first_asked_in` is [`ClusterState::epoch`] of the
+    /// state from which the transaction's first such calls were made.
     pub fn prepares(
         &self,
         txn: TxnId,
         writes: &BTreeMap<SegmentId, RoaringBitmap>,
+        first_asked_in: Epoch,
     ) -> Result<Vec<(Place, Prepare)>, SegmentId> {
         let prepare = |(&segment, statements): (&SegmentId, &RoaringBitmap)| {
-            let Membership { epoch, primary: Some(primary), mirror: Some(_), .. } = *self.membership(segment) else {
+            let membership = self.membership(segment);
+            let Membership { epoch, primary: Some(primary), mirror: Some(_), .. } = *membership else {
                 return Err(segment);
             };
             let last_commit = self.last_commit(segment);
-            Ok((primary.place, Prepare { segment, epoch, last_commit, txn, statements: statements.clone() }))
+            let wants_digest = membership.tenures.is_some() && membership.tenure > first_asked_in;
+            let statements = statements.clone();
+            Ok((primary.place, Prepare { segment, epoch, last_commit, txn, statements, wants_digest }))
         };
         writes.iter().map(prepare).collect()
     }
@@ -322,6 +337,7 @@ impl ClusterState {
             record.last_commit = commit;
         }
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
+        record.digests.iter().for_each(|&(segment, digest)| self.segment_mut(segment).digests.push((commit, digest)));
         Ok(())
     }
 
@@ -411,12 +427,20 @@ impl ClusterState {
             self.sweep += 1;
         }
         for id in self.layout.segment_ids().filter(|segment| !except.contains(u32::from(segment.0))) {
-            while let Some(&(commit, _)) = self.segment(id).chain.front().filter(|link| link.0 <= settled) {
+            while let Some(commit) = self.next_to_trim(id, settled) {
                 let segment = self.segment_mut(id);
                 segment.chain.pop_front();
+                segment.digests.retain(|(of, _)| *of > commit);
                 segment.settled = commit;
             }
         }
+    }
+
+    /// The first link of a segment's chain, if a [`Command::Tidy`] up to `settled` would forget it.
+    pub(crate) fn next_to_trim(&self, segment: SegmentId, settled: CommitNumber) -> Option<CommitNumber> {
+        let chain = &self.segment(segment).chain;
+        let spare = if self.version >= FormatVersion::V2 { SPARE_LINKS } else { 0 };
+        chain.front().map(|link| link.0).filter(|commit| *commit <= settled && chain.len() > spare)
     }
 
     fn segment(&self, segment: SegmentId) -> &Segment {
@@ -477,7 +501,8 @@ mod tests {
     fn commit(state: &mut ClusterState, storages: &[u64], catalog: Vec<CatalogChange>) -> bool {
         let txn = TxnId { term: Term(1), sequence: state.commit().0 };
         let storages = storages.iter().copied().map(StorageId).collect();
-        let record = CommitRecord { txn, prepared_in: Epoch(0), segments: RoaringBitmap::new(), storages, catalog };
+        let segments = RoaringBitmap::new();
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new() };
         state.apply(Term(1), &Command::Commit(record)).is_ok()
     }
 
@@ -505,7 +530,14 @@ mod tests {
         let record = |sequence| {
             let (segments, storages, catalog) = Default::default();
             let txn = TxnId { term: Term(1), sequence };
-            Command::Commit(CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog })
+            Command::Commit(CommitRecord {
+                txn,
+                prepared_in: Epoch(0),
+                segments,
+                storages,
+                catalog,
+                digests: Vec::new(),
+            })
         };
         assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));
         assert_eq!(state.apply(Term(2), &record(0)), Ok(CommitNumber(1)));

@@ -70,7 +70,8 @@ impl Checker {
 
     /// A manifest is the same wherever it was computed.
     pub fn applied(&mut self, segment: SegmentId, txn: TxnId, writes: &WriteSet) {
-        let is_right = self.write_sets.get(&(segment, txn)).is_none_or(|committed| committed == writes);
+        let is_right =
+            self.write_sets.get(&(segment, txn)).is_some_and(|committed| committed.contents == writes.contents);
         self.require(is_right, || {
             format!("a copy of segment {segment} applied a write set that did not commit, of {txn}")
         });
@@ -101,6 +102,8 @@ impl Checker {
                 self.require(may_apply, || {
                     format!("{txn} committed with a write set which its members would not apply")
                 });
+                let is_true = record.digests.iter().all(|&(of, digest)| of != segment || digest == primarys.digest());
+                self.require(is_true, || format!("{txn} committed with the digest of another write set"));
                 self.check_statements(segment, txn, &primarys.contents);
                 self.write_sets.insert((segment, txn), primarys);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     CommitStore, Declined, Heartbeat, Label, Member, Membership, OpenTransactions, PROBE_SILENCE, Preparation, Prepare,
-    Readiness, Replica, Report, Vote, Watermark, WorkPosition,
+    Readiness, Replica, Report, Vote, Watermark, WorkPosition, WriteSetDigest,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -66,6 +66,10 @@ impl CommitStore for Store {
 
     fn label(&self, txn: TxnId) -> Label {
         self.image.prepared.get(&txn)?.label.filter(|_| self.bug != Some(Bug::ApplyAnOutdatedWriteSet))
+    }
+
+    fn digest(&self, txn: TxnId) -> Option<WriteSetDigest> {
+        self.image.prepared.get(&txn).map(WriteSet::digest)
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
@@ -451,7 +455,7 @@ impl Process {
             Readiness::Ready => match self.write_set(context.bug, call).filter(|_| disk.files.contains(&call.txn)) {
                 Some(writes) => {
                     self.store.image.prepared.insert(call.txn, writes.clone());
-                    let preparation = Preparation::new(&self.replica);
+                    let preparation = Preparation::new(&self.replica, call.wants_digest.then(|| writes.digest()));
                     let began = context.now;
                     self.preparing.push(Preparing {
                         leader,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     ClusterState, Command, CommitRecord, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions, Place, Rejection,
-    Report, Vote, WriteGate,
+    Report, Vote, WriteGate, WriteSetDigest,
 };
 use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
@@ -35,6 +35,7 @@ enum Phase {
     Preparing {
         prepared_in: Epoch,
         unanswered: BTreeMap<SegmentId, Epoch>,
+        digests: Vec<(SegmentId, WriteSetDigest)>,
     },
     Proposed,
 }
@@ -45,6 +46,7 @@ struct Transaction {
     phase: Phase,
     /// `None` for a transaction of one statement.
     script: Option<Script>,
+    first_asked_in: Option<Epoch>,
 }
 
 impl Transaction {
@@ -222,11 +224,15 @@ impl Leader {
                 }
             }
             Message::Voted(txn, epoch, vote) => {
-                if let Some(Phase::Preparing { unanswered, .. }) = self.phase_of(txn)
+                if let Some(Phase::Preparing { unanswered, digests, .. }) = self.phase_of(txn)
                     && unanswered.get(&segment) == Some(&epoch)
                 {
                     match vote {
                         Some(Vote::Prepared) => drop(unanswered.remove(&segment)),
+                        Some(Vote::PreparedAs(digest)) => {
+                            unanswered.remove(&segment);
+                            digests.push((segment, digest));
+                        }
                         Some(Vote::Superseded) => {}
                         None => self.lose(txn),
                     }
@@ -317,8 +323,13 @@ impl Leader {
         }
         if writes {
             let segments = unanswered.keys().copied().collect();
-            let transaction =
-                Transaction { segments, began: context.now, phase: Phase::Writing(unanswered), script: None };
+            let transaction = Transaction {
+                segments,
+                began: context.now,
+                phase: Phase::Writing(unanswered),
+                script: None,
+                first_asked_in: None,
+            };
             self.transactions.insert(txn.sequence, transaction);
             self.next_sequence += 1;
         }
@@ -329,8 +340,10 @@ impl Leader {
         let chosen = self.state.layout().segment_ids().filter(|_| context.random.random_bool(0.7));
         let segments = chosen.filter(|segment| self.gate.try_enter(now, txn, *segment)).collect();
         let script = Some(Script::new(context.random));
-        self.transactions
-            .insert(txn.sequence, Transaction { segments, began: context.now, phase: Phase::Idle, script });
+        self.transactions.insert(
+            txn.sequence,
+            Transaction { segments, began: context.now, phase: Phase::Idle, script, first_asked_in: None },
+        );
         self.next_sequence += 1;
     }
 
@@ -388,8 +401,10 @@ impl Leader {
         let stamp = self.state.stamp(segment, self.term, membership.tenure, Some(own));
         context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
         let phase = Phase::Writing([(segment, membership.tenure)].into());
-        self.transactions
-            .insert(txn.sequence, Transaction { segments: [segment].into(), began: context.now, phase, script: None });
+        self.transactions.insert(
+            txn.sequence,
+            Transaction { segments: [segment].into(), began: context.now, phase, script: None, first_asked_in: None },
+        );
         self.next_sequence += 1;
     }
 
@@ -408,20 +423,29 @@ impl Leader {
                 }
             }
             Phase::NeedsPreparing => {
-                if let Ok(calls) = self.state.prepares(txn, &transaction.writes()) {
+                let first_asked_in = *transaction.first_asked_in.get_or_insert(self.state.epoch());
+                if let Ok(calls) = self.state.prepares(txn, &transaction.writes(), first_asked_in) {
                     transaction.script.iter_mut().for_each(|script| script.due = context.now + ATTEMPT_TIMEOUT);
                     let unanswered = calls.iter().map(|(_, call)| (call.segment, call.epoch)).collect();
-                    transaction.phase = Phase::Preparing { prepared_in: self.state.epoch(), unanswered };
+                    transaction.phase =
+                        Phase::Preparing { prepared_in: self.state.epoch(), unanswered, digests: Vec::new() };
                     for (place, call) in calls {
                         context.send(self.node(), Node::Copy(call.segment, place), Message::Prepare(call));
                     }
                 }
             }
-            Phase::Preparing { prepared_in, unanswered } if unanswered.is_empty() => {
+            Phase::Preparing { prepared_in, unanswered, digests } if unanswered.is_empty() => {
                 let prepared_in =
                     if context.bug == Some(Bug::SkipTheEpochCheck) { Epoch(u64::MAX) } else { *prepared_in };
                 let segments = transaction.segments.iter().map(|segment| u32::from(segment.0)).collect();
-                let record = CommitRecord { txn, prepared_in, segments, storages: Vec::new(), catalog: Vec::new() };
+                let record = CommitRecord {
+                    txn,
+                    prepared_in,
+                    segments,
+                    storages: Vec::new(),
+                    catalog: Vec::new(),
+                    digests: digests.clone(),
+                };
                 context.send(self.node(), Node::Log, Message::Propose(Command::Commit(record)));
                 transaction.phase = Phase::Proposed;
                 return true;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterLayout, Command, Place};
+use ledgerline_protocol::{ClusterLayout, Command, Place, TxnStatus};
 use model::SegmentId;
 use model::version::FormatVersion;
 
 use crate::copy::Disk;
+use crate::work::WriteSet;
 use crate::world::World;
 
 const SEGMENT: SegmentId = SegmentId(2);
@@ -56,4 +57,54 @@ fn a_stand_in_is_not_dropped_on_reports_from_before_it_was_replaced() {
         }
         run_until(&mut world, World::is_balanced);
     }
+}
+
+/// Lets the open transactions finish. Returns the first state of a copy's disk that has every commit, some of which it
+/// may only have prepared.
+fn earliest_whole_disk(world: &mut World, place: Place) -> Disk {
+    stop_clients(world);
+    let mut disks = Vec::new();
+    let until = world.now + Duration::from_secs(30);
+    while world.now < until {
+        disks.push(world.folders[&(SEGMENT, place)].disk.clone());
+        world.step().unwrap();
+    }
+    disks.into_iter().find(|disk| world.checker.is_whole(SEGMENT, &disk.log, disk)).unwrap()
+}
+
+#[test]
+fn a_restored_disk_applies_the_last_commits_though_both_members_had_flushed_them() {
+    let mut staged = 0;
+    for seed in SEEDS {
+        let (mut world, [primary, mirror]) = busy_cluster(seed);
+        let backup = earliest_whole_disk(&mut world, mirror);
+        staged += u64::from(backup.log.applied() < world.state.last_commit(SEGMENT));
+        replace_disk(&mut world, primary, Disk::default());
+        replace_disk(&mut world, mirror, backup);
+        run_until(&mut world, World::is_balanced);
+    }
+    assert!(staged >= SEEDS.end / 2);
+}
+
+#[test]
+fn a_restored_disk_applies_an_earlier_primarys_write_set_if_that_is_what_committed() {
+    let mut staged = 0;
+    for seed in SEEDS {
+        let (mut world, [primary, mirror]) = busy_cluster(seed);
+        let first_tenure = Some(world.state.membership(SEGMENT).tenure);
+        let has_prepared = |world: &World| {
+            let prepared = &world.folders[&(SEGMENT, mirror)].disk.log.prepared;
+            prepared.keys().any(|txn| world.state.status(*txn, &Default::default()) == TxnStatus::InProgress)
+        };
+        run_until(&mut world, has_prepared);
+        world.cut_power(primary.host);
+        world.dead_hosts.clear();
+        let backup = earliest_whole_disk(&mut world, mirror);
+        let is_outdated = |writes: &WriteSet| writes.label == first_tenure;
+        staged += u64::from(backup.log.prepared.values().any(is_outdated));
+        replace_disk(&mut world, primary, Disk::default());
+        replace_disk(&mut world, mirror, backup);
+        run_until(&mut world, World::is_balanced);
+    }
+    assert!(staged >= SEEDS.end / 4);
 }

@@ -357,7 +357,8 @@ fn a_tail_and_an_old_copy_make_a_whole_one() {
 fn a_commit_across_four_thousand_segments_is_a_small_record() {
     let txn = TxnId { term: Term(9), sequence: 1 << 30 };
     let (segments, storages) = ((0..4000).collect(), vec![StorageId(1 << 50)]);
-    let mut record = CommitRecord { txn, prepared_in: Epoch(1 << 20), segments, storages, catalog: Vec::new() };
+    let mut record =
+        CommitRecord { txn, prepared_in: Epoch(1 << 20), segments, storages, catalog: Vec::new(), digests: Vec::new() };
     record.segments.remove(17);
     let bytes = codec::to_bytes(&Command::Commit(record)).unwrap().len();
     assert!(bytes < 100, "{bytes} bytes");

@@ -1,11 +1,13 @@
 //! A model of a transaction's unprepared work on one copy, and of the write set that is made of it.
 
-use ledgerline_protocol::{Label, Reception, WorkPosition};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use ledgerline_protocol::{Label, Reception, WorkPosition, WriteSetDigest};
 use model::Epoch;
 use roaring::RoaringBitmap;
 
 /// A finished statement, or else a bundle of earlier ones.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Change {
     pub statement: Option<u32>,
     /// Stands for the names of its files, which no other change has.
@@ -30,6 +32,12 @@ pub type Contents = Vec<Change>;
 pub struct WriteSet {
     pub contents: Contents,
     pub label: Label,
+}
+
+impl WriteSet {
+    pub fn digest(&self) -> WriteSetDigest {
+        WriteSetDigest(BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.contents))
+    }
 }
 
 impl Work {

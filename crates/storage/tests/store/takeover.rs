@@ -104,6 +104,8 @@ fn the_later_primarys_write_set_wins_in_either_order_and_after_a_restart() {
     let news = new.store.prepare(id, &txn.own.earlier).unwrap();
     assert_ne!(file_ids(&olds), file_ids(&news));
 
+    assert_ne!(olds.digest().unwrap(), news.digest().unwrap());
+
     assert!(new.store.accept(olds).is_err());
     assert_eq!((&*old.store).label(id), Some(old.tenure));
     old.store.set_tenure(None);
@@ -114,4 +116,5 @@ fn the_later_primarys_write_set_wins_in_either_order_and_after_a_restart() {
     // It is a primary again, and so makes the write set its own.
     assert_eq!(file_ids(&old.store.prepare(id, &txn.own.earlier).unwrap()), file_ids(&news));
     assert_eq!((&*old.store).label(id), Some(old.tenure));
+    assert_eq!((&*old.store).digest(id), news.digest().ok(), "neither a label nor a restart changes the digest");
 }
