@@ -64,6 +64,8 @@ pub enum Rule {
     DistinctAggregateExpansion,
     /// Computes all grouping sets from the finest one, instead of from the input.
     GroupingSetReuse,
+    /// Computes grouping sets that have one DISTINCT argument from a grouping by all of their keys and that argument.
+    DistinctGroupingSetReuse,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
     /// Copies a WITH query that only filters and projects a table to each of its references.
@@ -164,6 +166,8 @@ pub enum Rule {
     GroupingSubsetMotion,
     /// Moves the rows of many small groups once, and computes all their DISTINCT counts and sums in one operator.
     SingleStageDistinct,
+    /// Counts the distinct values of a dense integer as the bits of a bitmap, with one group for each 64 values.
+    BitmapDistinctCount,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.
@@ -235,6 +239,8 @@ pub enum Rule {
     HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
     PerfectHashGrouping,
+    /// Finds the group of a batch's rows once, and adds them up in registers, when they all have the same keys.
+    SingleGroupBatches,
     /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.

@@ -114,6 +114,12 @@ SELECT string_agg(DISTINCT name, ',' ORDER BY name), min(DISTINCT id) FROM dim;
 SELECT a, b, count(*) FROM tiny GROUP BY CUBE (a, b);
 -- does not fire: grouping_set_reuse
 SELECT a, count(DISTINCT b) FROM tiny GROUP BY ROLLUP (a);
+-- fires: distinct_grouping_set_reuse
+SELECT tag, d % 3, count(DISTINCT sparse), sum(DISTINCT sparse), count(*), max(amount) FROM fact GROUP BY CUBE (tag, d % 3);
+-- fires: distinct_grouping_set_reuse
+SELECT a, count(DISTINCT a) FILTER (WHERE b > 0), count(*) FROM tiny WHERE a + b < 0 GROUP BY ROLLUP (a);
+-- does not fire: distinct_grouping_set_reuse
+SELECT a, count(DISTINCT b), count(DISTINCT a + b) FROM tiny GROUP BY ROLLUP (a);
 -- fires: cte_inlining
 WITH w AS MATERIALIZED (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w;
 -- does not fire: cte_inlining
@@ -298,9 +304,9 @@ SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter
 SELECT count(*) FROM fact WHERE k <> (SELECT max(b) FROM tiny);
 -- fires: cheap_side_build
-SELECT name, n FROM dim JOIN (SELECT count(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
+SELECT name, n FROM dim JOIN (SELECT sum(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
 -- does not fire: cheap_side_build
-SELECT name, n FROM dim RIGHT JOIN (SELECT count(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
+SELECT name, n FROM dim RIGHT JOIN (SELECT sum(DISTINCT k) % 50 AS n FROM fact) f ON n = dim.id;
 -- fires: cte_sinking
 WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT v, b, k FROM (TABLE c UNION ALL TABLE c) twice JOIN tiny ON k = a;
 -- does not fire: cte_sinking
@@ -337,6 +343,12 @@ SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY hot ORDER BY k) AS n FROM (
 SELECT max(ids), sum(total) FROM (SELECT k, count(DISTINCT id) AS ids, sum(DISTINCT amount) AS total FROM fact GROUP BY k) groups;
 -- does not fire: single_stage_distinct
 SELECT tag, count(DISTINCT k) FROM fact GROUP BY tag;
+-- fires: bitmap_distinct_count
+SELECT d < 0, count(DISTINCT k), count(DISTINCT k) FILTER (WHERE d < 0), count(DISTINCT sparse), sum(amount) FROM fact GROUP BY 1;
+-- fires: bitmap_distinct_count
+SELECT count(DISTINCT k), count(*) FROM fact WHERE tag LIKE '%1%' OR d > 5;
+-- does not fire: bitmap_distinct_count
+SELECT count(DISTINCT v), count(DISTINCT id), sum(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;
@@ -500,7 +512,7 @@ SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DIST
 SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
 SET ledgerline.grid_width = 2;
 -- fires: motion_collectors
-SELECT count(DISTINCT k) FROM fact;
+SELECT sum(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;
 -- does not fire: motion_collectors
 SELECT count(*) FROM fact;
@@ -515,7 +527,7 @@ SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- fires: narrow_motion_buffers
-SELECT count(DISTINCT k) FROM fact;
+SELECT sum(DISTINCT k) FROM fact;
 -- does not fire: narrow_motion_buffers
 SELECT count(*) FROM fact;
 -- fires: partitioned_motion
@@ -539,6 +551,10 @@ SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping
 SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
+-- fires: single_group_batches
+SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
+-- does not fire: single_group_batches
+SELECT g, count(*) FROM long GROUP BY g;
 -- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
 -- fires: uncoded_group_keys

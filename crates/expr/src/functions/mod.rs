@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod array;
+pub mod bitmaps;
 mod bytes;
 pub(crate) mod call;
 pub(crate) mod cast;
@@ -41,6 +42,7 @@ use crate::vector::cell::{Cell, Written};
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
     array::FUNCTIONS,
+    bitmaps::FUNCTIONS,
     bytes::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
@@ -107,6 +109,8 @@ pub enum Meaning {
     IntegerQuotient,
     /// Gives what is left of its first argument after dividing it by its second.
     Remainder,
+    /// Gives the same result for each run of 64 integers.
+    BitmapWord,
     /// Tests whether a text matches a LIKE pattern, with or without regard to case.
     Like,
     /// Tests whether a text fails to match a LIKE pattern or a regular expression.
@@ -239,6 +243,10 @@ impl Overload {
     /// Whether a row takes much longer than looking its result up would.
     pub fn is_costly(&self) -> bool {
         self.kernel.is_none() || matches!(self.meaning, Some(Meaning::PeriodStart | Meaning::CalendarField))
+    }
+
+    pub fn uses_regex(&self) -> bool {
+        regex::FUNCTIONS.iter().any(|other| (other.names, other.parameters) == (self.names, self.parameters))
     }
 
     pub fn takes(&self, count: usize) -> bool {

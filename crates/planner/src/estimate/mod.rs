@@ -22,6 +22,8 @@ use crate::scalar::widened_column;
 
 /// How many of two columns' frequent values are compared to estimate their join.
 const COMPARED_VALUES: usize = 8;
+/// A key's value is still called frequent after a grouping if it may be in this share of the groups.
+const LEAST_GROUPED_SHARE: f64 = 0.01;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -119,10 +121,26 @@ impl ColumnProfile {
         pairs.filter(|(own, theirs)| own.0 == theirs.0).map(|(own, theirs)| own.1 * theirs.1).sum()
     }
 
+    /// Makes this fraction of the rows NULL, as an outer join does. Every value's share shrinks to make room.
+    pub fn extend_with_nulls(&mut self, fraction: f64) {
+        self.null_fraction = fraction + self.null_fraction * (1.0 - fraction);
+        self.frequent = self.frequent.iter().map(|(value, share)| (value.clone(), share * (1.0 - fraction))).collect();
+    }
+
     /// The values, NULL among them, that each hold more than this fraction of the rows.
     pub fn values_above(&self, fraction: f64) -> impl Iterator<Item = (&Value, f64)> {
         let frequent = self.frequent.iter().map(|(value, share)| (value, *share));
         frequent.chain([(&Value::Null, self.null_fraction)]).filter(move |(_, share)| *share > fraction)
+    }
+
+    /// How many words of a bitmap over this integer's range its values fall in.
+    fn bitmap_words(&self) -> Option<f64> {
+        let (low, high) = self.range?;
+        let all = (high - low) / 64.0 + 1.0;
+        let scattered = drawn(all, self.distinct);
+        // What a filter leaves of a clustered column is likely to be one stretch of it.
+        let together = (all * self.distinct / self.domain).min(scattered);
+        Some(scattered + (together - scattered) * self.clustering)
     }
 
     /// The fraction of the rows that the commonest value holds.
@@ -232,6 +250,7 @@ impl Profile {
                 (Meaning::IntegerQuotient, [dividend, Expr::Literal(Value::Int(divisor), _)]) => {
                     Some(self.of(dividend).distinct / (divisor.abs() as f64).max(1.0) + 1.0)
                 }
+                (Meaning::BitmapWord, [integer]) => self.of(integer).bitmap_words(),
                 (Meaning::PeriodStart | Meaning::OtherTruncation, [Expr::Literal(Value::Text(unit), _), time, ..]) => {
                     Some(self.periods_in(time, unit)?.0)
                 }
@@ -291,11 +310,16 @@ impl Profile {
     pub fn group(&self, keys: &[Column]) -> Profile {
         let mut columns: BTreeMap<_, _> = keys.iter().map(|key| (key.id, self.of(&(*key).into()))).collect();
         let rows = combinations(columns.values(), self.rows);
-        for column in columns.values_mut() {
+        let ungrouped = columns.clone();
+        for (id, column) in &mut columns {
             // However common a value was, it is now in no more rows than the other keys have combinations.
-            let most = (1.0 / column.distinct).max(keys.len().saturating_sub(1) as f64 / rows.sqrt()).min(1.0);
+            let others = ungrouped.iter().filter(|(other, _)| *other != id).map(|(_, other)| other);
+            let has_common_value = column.null_fraction > 0.0 || !column.frequent.is_empty();
+            let most = if has_common_value { (combinations(others, self.rows) / rows).min(1.0) } else { 0.0 };
             column.null_fraction = column.null_fraction.min(most);
-            column.frequent = Rc::new([]);
+            let frequent = column.frequent.iter().map(|(value, share)| (value.clone(), share.min(most)));
+            column.frequent =
+                frequent.filter(|(_, share)| *share > LEAST_GROUPED_SHARE.max(2.0 / column.distinct)).collect();
             column.distinct = column.distinct.min(rows);
             column.origin.rows = column.origin.rows.min(rows);
         }
