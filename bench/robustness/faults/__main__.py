@@ -8,12 +8,14 @@
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
 It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes about one core.
+A run that fails keeps its records and its clusters' logs, and says where.
 """
 
 import argparse
 import json
 import os
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -71,6 +73,12 @@ def report(folders, in_detail):
     return not problems
 
 
+def set_aside(scratch):
+    """Returns a folder that outlasts the run, with all that the clusters left but their data and their secrets."""
+    kept = tempfile.mkdtemp(prefix="ledgerline-failed-")
+    return shutil.copytree(scratch, kept, ignore=shutil.ignore_patterns("disks", "secrets"), dirs_exist_ok=True)
+
+
 def run_trials(args):
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
         folders, trials = [], []
@@ -83,7 +91,10 @@ def run_trials(args):
             trials.append(subprocess.Popen([*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--trial", orders]))
         for process in trials:
             process.wait()
-        return report(folders, in_detail=args.close or args.only)
+        is_sound = report(folders, in_detail=args.close or args.only)
+        if not is_sound:
+            print(f"The records and the clusters' logs are in {args.keep or set_aside(scratch)}")
+        return is_sound
 
 
 parser = argparse.ArgumentParser(prog="faults", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -98,7 +109,7 @@ parser.add_argument("--paged", action="store_true", help="with a table of so man
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
-parser.add_argument("--keep", help="a new folder for the records and logs")
+parser.add_argument("--keep", help="a new folder for the records and logs, even of a run that passes")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if arguments.soak:

@@ -5,6 +5,7 @@ Its addresses are beyond loopback, so every client gives a password and every li
 A cut is silent, as a failed switch is. Clients can reach every host throughout, a cut-off leader included.
 """
 
+import atexit
 import json
 import os
 import re
@@ -128,6 +129,8 @@ class Rig:
         subprocess.run([program, "secrets", "--config", self.folder / "cluster.toml"], check=True, stdout=subprocess.DEVNULL)
         self.password = (self.folder / "secrets/password").read_text().strip()
         threading.Thread(target=self.watch_memory, daemon=True).start()
+        # The disks vanish with the namespace, so a trial that ends in an exception must save the logs too.
+        atexit.register(self.stop)
         self.start(*HOSTS)
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
 
@@ -262,6 +265,7 @@ class Rig:
 
     def stop(self):
         """Returns what was wrong with the processes themselves."""
+        atexit.unregister(self.stop)
         self.kill_hosts(*HOSTS)
         for host in HOSTS:
             self.keep_logs(host)

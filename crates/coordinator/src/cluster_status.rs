@@ -63,7 +63,8 @@ pub struct CheckWatermark {
 }
 
 impl Call for CheckWatermark {
-    /// Whether the log knows this watermark, and every other that its leader has met.
+    /// Whether the copy may be deleted: the log knows this watermark and every other that its leader has met, and two
+    /// whole members have answered since the question came.
     type Reply = bool;
     const NAME: &'static str = "check_watermark";
     const LANE: Lane = Lane::Control;
@@ -199,11 +200,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
                 return Err(impossible());
             }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
-            let is_known = leader.confirm_and_check_log().await?.is_none();
-            if is_known {
-                leader.recall_copy_if_needed(segment, host).await;
+            if leader.confirm_and_check_log().await?.is_some() {
+                return Ok(false);
             }
-            Ok(is_known)
+            leader.recall_copy_if_needed(segment, host).await;
+            Ok(leader.finds_two_whole_members(segment).await)
         }
     });
     let asked = coordinator.clone();
@@ -236,6 +237,17 @@ impl Leader {
             tracing::info!("recalling the copy of segment {segment} that host {host} has kept");
             self.log.propose(self.term(), vec![Command::AddCopy { segment, host }]).await;
         }
+    }
+
+    /// Unlike the status, which gives a copy the benefit of the doubt while the cluster runs late, this takes no silence
+    /// for an answer.
+    async fn finds_two_whole_members(&self, segment: SegmentId) -> bool {
+        let asked = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE).await;
+        let state = &self.applied().state;
+        let membership = state.membership(segment);
+        let has_answered = |member: Member| self.heartbeats.has_answered_since((segment, member.place), asked);
+        [membership.primary, membership.mirror].into_iter().all(|member| member.is_some_and(has_answered))
+            && self.heartbeats.has_two_whole_copies(state, segment)
     }
 
     async fn cluster_status(&self) -> Result<ClusterStatus> {

@@ -19,6 +19,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod ended;
 mod failure_detector;
 mod format;
 mod layout;

@@ -8,6 +8,7 @@
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
+use crate::ended::EndedTransactions;
 use crate::{
     Declined, Heartbeat, Incarnation, Label, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark,
     WriteSetDigest,
@@ -48,11 +49,13 @@ pub struct Replica {
     term: Term,
     membership: Membership,
     outdated_in_a_row: u32,
+    ended: EndedTransactions,
 }
 
 impl Replica {
     pub fn new(me: Member) -> Replica {
-        Replica { me, term: Term(0), membership: Membership::default(), outdated_in_a_row: 0 }
+        let ended = EndedTransactions::default();
+        Replica { me, term: Term(0), membership: Membership::default(), outdated_in_a_row: 0, ended }
     }
 
     pub fn me(&self) -> Member {
@@ -70,6 +73,11 @@ impl Replica {
     /// The epoch since which this process has been the primary, if it is.
     pub fn tenure(&self) -> Option<Epoch> {
         (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)
+    }
+
+    /// Whether it has heard that a transaction has committed, or never will. It takes no more of its work then.
+    pub fn knows_end_of(&self, txn: TxnId) -> bool {
+        self.ended.has(txn)
     }
 
     /// Whether the last heartbeat was of an earlier term or epoch than this copy knows. It would refuse that leader's
@@ -100,6 +108,7 @@ impl Replica {
         if heartbeat.membership.epoch >= self.membership.epoch {
             self.membership.clone_from(&heartbeat.membership);
         }
+        self.ended.note_open(&heartbeat.open);
         let mut previous = heartbeat.after;
         for &(commit, txn) in &heartbeat.commits {
             if store.applied() == previous {
@@ -107,6 +116,7 @@ impl Replica {
                     break;
                 }
                 assert!(store.applied() >= commit, "a store that accepts a commit must have applied it");
+                self.ended.note_applied(txn);
             }
             previous = commit;
         }
@@ -140,7 +150,8 @@ impl Replica {
         horizon: CommitNumber,
         has_every_file: impl FnOnce() -> bool,
     ) -> Readiness {
-        if stamp.term < self.term || stamp.snapshot < horizon {
+        let is_late = stamp.own.as_ref().is_some_and(|own| self.knows_end_of(own.txn));
+        if stamp.term < self.term || stamp.snapshot < horizon || is_late {
             return Readiness::Refused;
         }
         if self.membership.epoch < stamp.epoch {
@@ -172,7 +183,7 @@ impl Replica {
     }
 
     fn may_act(&self, role: Option<Member>, txn: TxnId, epoch: Epoch, is_current: bool) -> Readiness {
-        if txn.term < self.term || epoch < self.membership.epoch {
+        if self.knows_end_of(txn) || epoch < self.membership.epoch {
             Readiness::Refused
         } else if epoch > self.membership.epoch {
             Readiness::Behind
@@ -201,6 +212,7 @@ fn ready_if(is_current: bool) -> Readiness {
 /// that a client was told is committed.
 #[derive(Clone, Debug)]
 pub struct Preparation {
+    txn: TxnId,
     epoch: Epoch,
     waiting_for: Vec<Option<Member>>,
     digest: Option<WriteSetDigest>,
@@ -208,9 +220,9 @@ pub struct Preparation {
 
 impl Preparation {
     /// `digest` is that of the write set, if the call wants it.
-    pub fn new(replica: &Replica, digest: Option<WriteSetDigest>) -> Preparation {
+    pub fn new(replica: &Replica, txn: TxnId, digest: Option<WriteSetDigest>) -> Preparation {
         let Membership { epoch, primary, mirror, .. } = replica.membership;
-        Preparation { epoch, waiting_for: vec![primary, mirror], digest }
+        Preparation { txn, epoch, waiting_for: vec![primary, mirror], digest }
     }
 
     /// Records that `process` has flushed the transaction. A late reply from a replaced or restarted mirror says
@@ -219,9 +231,9 @@ impl Preparation {
         self.waiting_for.retain(|member| *member != Some(process));
     }
 
-    /// Returns the vote, or `None` while the epoch is unchanged and a member has yet to flush.
+    /// Returns the vote, or `None` while the epoch and the transaction last, and a member has yet to flush.
     pub fn vote(&self, replica: &Replica) -> Option<Vote> {
-        if replica.membership.epoch != self.epoch {
+        if replica.membership.epoch != self.epoch || replica.knows_end_of(self.txn) {
             return Some(Vote::Superseded);
         }
         self.waiting_for.is_empty().then_some(self.digest.map_or(Vote::Prepared, Vote::PreparedAs))

@@ -130,7 +130,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     crate::next_format::announce_prepare(server, mirror).await?;
     let writes = prepare_here(server, call).await?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
-    server.store.accept(writes.clone())?;
+    server.unless_ended(call.txn, || server.store.accept(writes.clone()))?;
     let digest = call.wants_digest.then(|| writes.digest()).transpose()?;
 
     let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
@@ -139,7 +139,7 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"
     );
-    let mut preparation = Preparation::new(&replica, digest);
+    let mut preparation = Preparation::new(&replica, call.txn, digest);
     let mut changes = server.replica.subscribe();
     tokio::select! {
         flushed = both => {
@@ -171,6 +171,9 @@ pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) {
     let through = server.store.last_change(txn);
     let mut changes = server.replica.subscribe();
     while let Some(update) = server.store.work_update(tenure, txn, through) {
+        if changes.borrow().knows_end_of(txn) {
+            return;
+        }
         let Membership { epoch, mirror: Some(mirror), .. } = *changes.borrow_and_update().membership() else { return };
         let request = MirrorWork { segment: server.segment, epoch, update };
         tokio::select! {
@@ -178,7 +181,7 @@ pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) {
                 Ok(Mirrored::HasWork(change)) => server.store.note_acknowledged(txn, change),
                 _ => return,
             },
-            _ = changes.wait_for(|replica| replica.membership().epoch != epoch) => {}
+            _ = changes.wait_for(|replica| replica.membership().epoch != epoch || replica.knows_end_of(txn)) => {}
         }
     }
 }
@@ -219,7 +222,8 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
         ControlFlow::Continue(me) => me,
         ControlFlow::Break(answer) => return Ok(answer),
     };
-    server.store.accept(writes)?;
+    let txn = writes.txn;
+    server.unless_ended(txn, || server.store.accept(writes))?;
     server.store.flushed().await?;
     Ok(Mirrored::FlushedBy(me))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use interconnect::Network;
 use model::directory::Directory;
-use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
+use model::{ByteSize, Result, SegmentId, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
@@ -149,6 +149,13 @@ impl Server {
 
     pub fn adopt(&self, manifest: Recovered) {
         self.replica.send_modify(|_| self.store.adopt(manifest));
+    }
+
+    /// Makes a change on behalf of a transaction, which may have ended since its request was admitted. The change
+    /// must not wait, since it holds up heartbeats.
+    pub fn unless_ended<T>(&self, txn: TxnId, change: impl FnOnce() -> Result<T>) -> Result<T> {
+        let replica = self.replica.borrow();
+        if replica.knows_end_of(txn) { Err(SqlError::interrupted("the transaction has ended")) } else { change() }
     }
 
     /// Waits while a request is ahead of this copy, then returns the replica that admitted it, or `None`.

@@ -110,11 +110,11 @@ impl SegmentTables {
             let role = if stamp.mirror.is_some() { "mirror" } else { "primary" };
             return Err(SqlError::interrupted(format!("segment {} changed its {role}", server.segment)));
         }
-        Ok(SegmentTables {
-            statement: Statement::begin(store, stamp)?,
-            server: server.clone(),
-            runtime: Handle::current(),
-        })
+        let statement = match stamp.own.as_ref().map(|own| own.txn) {
+            Some(txn) => server.unless_ended(txn, || Statement::begin(store, stamp))?,
+            None => Statement::begin(store, stamp)?,
+        };
+        Ok(SegmentTables { statement, server: server.clone(), runtime: Handle::current() })
     }
 }
 

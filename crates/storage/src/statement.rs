@@ -47,6 +47,7 @@ impl Statement {
     /// The caller has checked that the store has applied the stamp's last commit.
     pub fn begin(store: &Arc<Store>, stamp: SegmentStamp) -> Result<Arc<Statement>> {
         if let Some(own) = &stamp.own {
+            store.open_transaction(stamp.epoch, own.txn);
             store.with_transaction(stamp.epoch, own, |_, _| Ok(()))?;
         }
         let (listings, writes, purpose) = Default::default();

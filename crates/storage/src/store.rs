@@ -314,8 +314,16 @@ impl Store {
         self.progress.borrow().error.clone().map_or(Ok(()), Err)
     }
 
-    /// Runs `action` on a transaction's unprepared work, under the store's lock. Fails if the tenure has changed, or if
-    /// any of the transaction's earlier statements is missing.
+    /// Makes room for a transaction's work, unless the tenure has changed.
+    pub(crate) fn open_transaction(&self, tenure: Epoch, txn: TxnId) {
+        let mut state = self.state.lock();
+        if state.tenure == Some(tenure) {
+            state.work.entry(txn).or_default();
+        }
+    }
+
+    /// Runs `action` on a transaction's unprepared work, under the store's lock. Fails if the tenure has changed, if the
+    /// transaction has ended, or if any of its earlier statements is missing.
     pub(crate) fn with_transaction<T>(
         &self,
         tenure: Epoch,
@@ -326,7 +334,7 @@ impl Store {
         if state.tenure != Some(tenure) {
             return Err(primary_changed());
         }
-        let transaction = state.work.entry(own.txn).or_default();
+        let transaction = state.work.get_mut(&own.txn).ok_or_else(work_lost)?;
         transaction.require(&own.earlier)?;
         transaction.is_mirrored |= own.is_mirrored;
         transaction.note_begun(own.current);

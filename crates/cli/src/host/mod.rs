@@ -238,11 +238,12 @@ impl Children {
             let mut unassigned = self.folder.stored_segments().unwrap_or_default();
             unassigned.retain(|segment| self.running.keys().all(|(kept, _)| kept != segment));
             for segment in unassigned {
-                let is_known = self.log_knows(network, config, host, segment).await.unwrap_or_else(|error| {
-                    tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
-                    false
-                });
-                if !is_known {
+                let may_delete =
+                    self.leader_allows_deletion(network, config, host, segment).await.unwrap_or_else(|error| {
+                        tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
+                        false
+                    });
+                if !may_delete {
                     continue;
                 }
                 let cluster_status = leader::ask(network, config, &GetClusterStatus, ASSIGNMENT_PATIENCE).await;
@@ -260,8 +261,8 @@ impl Children {
         }
     }
 
-    /// Whether the leader confirms that its log knows everything in a segment's folder.
-    async fn log_knows(
+    /// Whether the leader confirms that its log knows everything in a segment's folder, and that two members have it.
+    async fn leader_allows_deletion(
         &self,
         network: &Arc<Network>,
         config: &ClusterConfig,

@@ -261,6 +261,22 @@ async fn a_transaction_that_is_open_when_lost_commits_come_to_light_does_not_com
     assert!(refusal.contains("57P03"), "{refusal}");
 }
 
+#[tokio::test]
+async fn a_dropped_copy_may_not_be_deleted_on_what_its_members_said_before() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let leader = leaders_address(&cluster, &config).await;
+    let member = Network::new(credentials);
+    cluster.connect().await.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 100) n").await;
+    let copies = cluster.status().await.copies_of(0);
+    let identity = segment::Identity { cluster: config.cluster_id, segment: SegmentId(0) };
+    let watermark = segment::watermark_in(&copies.0[0].dir, identity).unwrap().unwrap();
+    let question = CheckWatermark { watermark, ..unknown_watermark(&config, HostId(0)) };
+    eventually("the leader allows it", async || member.call(&leader, &question).await.unwrap().then_some(())).await;
+    copies.pause();
+    assert!(!member.call(&leader, &question).await.unwrap());
+    copies.resume();
+}
+
 /// One of Raft's heartbeats, as it is on the wire.
 struct EmptyAppend {
     /// The term, the leader, and whether it has been elected.

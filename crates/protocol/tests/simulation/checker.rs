@@ -18,10 +18,10 @@ pub struct Checker {
     chains: BTreeMap<SegmentId, Chain>,
     /// With the incarnation of the process that flushed it.
     flushed: BTreeMap<(SegmentId, TxnId, u64), WriteSet>,
-    /// The transactions that each process has applied or discarded. What it flushes of them later is never used.
-    released: BTreeSet<(SegmentId, TxnId, u64)>,
     /// The write set of each commit.
     write_sets: BTreeMap<(SegmentId, TxnId), WriteSet>,
+    /// The commits whose records have the digest of a segment's write set.
+    with_digests: BTreeSet<(SegmentId, TxnId)>,
     /// What the client of each transaction of several statements asked to commit.
     confirmed: BTreeMap<TxnId, Statements>,
     /// The tenure in which each such transaction first wrote to a segment.
@@ -37,14 +37,10 @@ pub struct Checker {
 impl Checker {
     pub fn flushed(&mut self, segment: SegmentId, txn: TxnId, by: Member, writes: &WriteSet) {
         let held = self.flushed.entry((segment, txn, by.incarnation.0)).or_insert_with(|| writes.clone());
-        if held != writes && !self.released.contains(&(segment, txn, by.incarnation.0)) {
+        if held != writes {
             let earlier = std::mem::replace(held, writes.clone());
             self.require(earlier.label < writes.label, || format!("{txn} went back to an earlier primary's write set"));
         }
-    }
-
-    pub fn released(&mut self, segment: SegmentId, txn: TxnId, by: Member) {
-        self.released.insert((segment, txn, by.incarnation.0));
     }
 
     /// Returns an id for a change that a primary makes to a transaction.
@@ -54,12 +50,8 @@ impl Checker {
         self.changes_made
     }
 
-    /// While a transaction may yet commit, a mirror's work is the start of what one primary has. Once a copy has let go
-    /// of it, a late statement can begin its work anew on the primary, but nothing will read or prepare that.
-    pub fn followed(&mut self, segment: SegmentId, txn: TxnId, work: &Work) {
-        if self.released.range((segment, txn, 0)..=(segment, txn, u64::MAX)).next().is_some() {
-            return;
-        }
+    /// A mirror's work is the start of what one primary has.
+    pub fn followed(&mut self, txn: TxnId, work: &Work) {
         let is_in_order = work.changes.windows(2).all(|pair| pair[1].previous == Some(pair[0].id));
         self.require(is_in_order, || format!("a mirror mixed the changes that two primaries made to {txn}"));
     }
@@ -68,10 +60,13 @@ impl Checker {
         self.confirmed.insert(txn, confirmed);
     }
 
-    /// A manifest is the same wherever it was computed.
+    /// A manifest is the same wherever it was computed. A copy applies the very write set that committed, label and all,
+    /// unless the commit record lets it compare the contents.
     pub fn applied(&mut self, segment: SegmentId, txn: TxnId, writes: &WriteSet) {
-        let is_right =
-            self.write_sets.get(&(segment, txn)).is_some_and(|committed| committed.contents == writes.contents);
+        let has_digest = self.with_digests.contains(&(segment, txn));
+        let is_right = self.write_sets.get(&(segment, txn)).is_some_and(|committed| {
+            committed.contents == writes.contents && (committed.label == writes.label || has_digest)
+        });
         self.require(is_right, || {
             format!("a copy of segment {segment} applied a write set that did not commit, of {txn}")
         });
@@ -84,6 +79,7 @@ impl Checker {
     /// Promise 1: a commit is on both members of every segment that it touched.
     pub fn committed(&mut self, state: &ClusterState, record: &CommitRecord) {
         let txn = record.txn;
+        self.with_digests.extend(record.digests.iter().map(|(segment, _)| (*segment, txn)));
         for segment in record.segments.iter().map(|segment| SegmentId(segment as u16)) {
             let membership = state.membership(segment);
             let flushed_by = |member: Option<Member>| self.flushed.get(&(segment, txn, member?.incarnation.0)).cloned();

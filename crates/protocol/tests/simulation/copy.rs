@@ -234,7 +234,6 @@ impl Process {
         self.replica.follow(heartbeat, &mut self.store)?;
         for (txn, writes) in self.store.applied.drain(..) {
             context.checker.applied(self.segment, txn, &writes);
-            context.checker.released(self.segment, txn, self.replica.me());
         }
         self.defers_backfill = heartbeat.defers_backfill;
         if self.replica.tenure() != tenure {
@@ -242,7 +241,6 @@ impl Process {
         }
         self.store.horizon = self.store.horizon.max(heartbeat.horizon);
         for txn in std::mem::take(&mut self.store.discarded) {
-            context.checker.released(self.segment, txn, self.replica.me());
             if self.store.image.chain.iter().all(|link| link.1 != txn) {
                 context.checker.discarded(self.segment, txn);
                 disk.files.remove(&txn);
@@ -317,7 +315,7 @@ impl Process {
                     work.followed = Some(after.tenure);
                 }
                 let last_held = work.follow(*after, changes);
-                context.checker.followed(self.segment, *txn, work);
+                context.checker.followed(*txn, work);
                 context.send(self.node(), request.from, Message::HasWork(*txn, *epoch, last_held));
                 Readiness::Ready
             }
@@ -340,6 +338,9 @@ impl Process {
         (txn, epoch): (TxnId, Epoch),
         writes: &WriteSet,
     ) -> Readiness {
+        if self.replica.knows_end_of(txn) && context.bug != Some(Bug::AcceptAnEndedTransaction) {
+            return Readiness::Refused;
+        }
         if !self.has_file(disk, txn) {
             return Readiness::Behind;
         }
@@ -417,7 +418,8 @@ impl Process {
         let Mirroring { tenure, through, .. } = *mirroring;
         let txn = mirroring.own.txn;
         let Membership { epoch, mirror, .. } = *self.replica.membership();
-        let is_behind = |work: &&Work| work.acknowledged < through && self.replica.tenure() == Some(tenure);
+        let is_current = self.replica.tenure() == Some(tenure) && !self.replica.knows_end_of(txn);
+        let is_behind = |work: &&Work| work.acknowledged < through && is_current;
         let (Some(work), Some(mirror)) = (self.store.work.get(&txn).filter(is_behind), mirror) else { return true };
         if mirroring.calling.0 != epoch {
             mirroring.calling = (epoch, context.now);
@@ -455,7 +457,8 @@ impl Process {
             Readiness::Ready => match self.write_set(context.bug, call).filter(|_| disk.files.contains(&call.txn)) {
                 Some(writes) => {
                     self.store.image.prepared.insert(call.txn, writes.clone());
-                    let preparation = Preparation::new(&self.replica, call.wants_digest.then(|| writes.digest()));
+                    let preparation =
+                        Preparation::new(&self.replica, call.txn, call.wants_digest.then(|| writes.digest()));
                     let began = context.now;
                     self.preparing.push(Preparing {
                         leader,

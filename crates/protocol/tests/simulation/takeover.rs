@@ -86,6 +86,11 @@ fn letting_a_late_call_replace_a_write_set_is_caught() {
 }
 
 #[test]
+fn letting_a_late_call_bring_back_an_ended_transaction_is_caught() {
+    assert_caught(Bug::AcceptAnEndedTransaction, "went back to an earlier primary's");
+}
+
+#[test]
 fn preparing_again_under_the_old_label_is_caught() {
     assert_caught(Bug::KeepTheOldLabel, "which its members would not apply");
 }

@@ -28,6 +28,7 @@ pub enum Bug {
     TakeNoRecordForAbort,
     WalkPastTheGate,
     AcceptALateWriteSet,
+    AcceptAnEndedTransaction,
     ApplyAnOutdatedWriteSet,
     CountAFailedAttempt,
     EndStatementBeforeTheMirror,

@@ -118,3 +118,14 @@ fn the_later_primarys_write_set_wins_in_either_order_and_after_a_restart() {
     assert_eq!((&*old.store).label(id), Some(old.tenure));
     assert_eq!((&*old.store).digest(id), news.digest().ok(), "neither a label nor a restart changes the digest");
 }
+
+#[test]
+fn a_statement_that_outlasts_its_transaction_does_not_begin_the_work_anew() {
+    let primary = Folder::new();
+    let txn = begin_mirrored(&primary);
+    let statement = primary.statement(txn.snapshot, Some(&txn.own)).unwrap();
+    insert(&statement, &[1]);
+    primary.reclaim(txn.snapshot);
+    assert!(statement.finish().is_err());
+    assert_eq!(primary.store.last_change(txn.own.txn), 0);
+}
