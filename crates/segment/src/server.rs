@@ -48,6 +48,8 @@ pub struct Server {
     pub sample_is_sound: AtomicBool,
     /// Whether the last heartbeat told this copy not to fetch old files yet.
     pub defers_backfill: AtomicBool,
+    /// Whether any transaction was open at the last heartbeat, on any segment.
+    pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
 }
@@ -85,6 +87,7 @@ impl Server {
             scrub_rate: config.scrub_rate(place.host),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),
+            has_writers: AtomicBool::new(false),
             untidy,
         }))
     }
@@ -98,6 +101,7 @@ impl Server {
             followed = replica.follow(heartbeat, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
+            self.has_writers.store(!heartbeat.open.sequences.is_empty(), Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);

@@ -24,6 +24,7 @@ const SCRUB_EVERY: Duration = Duration::from_secs(30);
 const SHORTEST_SLEEP: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LONGEST_UNTRIED: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
@@ -193,11 +194,16 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
 /// Makes trial flushes to measure the disk. A copy without a role has nothing else to flush, and giving it a role to
 /// find out whether its disk has recovered would hold up commits. A member also makes trial flushes after a slow one,
 /// to show quickly whether the slowness persists.
+///
+/// So does one that has had nothing to flush while transactions are open. They may be waiting for a slow host, which the
+/// leader relieves only if it knows the other hosts' disks to be quick.
 async fn try_the_disk(server: &Server) -> Infallible {
     loop {
         sleep(LOOK_EVERY).await;
         let files = server.store.files().clone();
-        if !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() {
+        let is_untried =
+            server.has_writers.load(Ordering::Relaxed) && !files.disk().has_flushed_within(LONGEST_UNTRIED);
+        if !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || is_untried {
             // The disk keeps its own record of how it went.
             let _ = blocking(move || Ok(files.try_a_flush()?)).await;
         }

@@ -9,9 +9,12 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+
+use crate::settings::Medium;
 
 /// Less than this will not hold one more file of a load.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
@@ -20,11 +23,14 @@ const SLOW_FLUSH: Duration = Duration::from_millis(500);
 /// How long a slow flush or a failed write is held against the disk.
 const LATELY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub struct Disk(Mutex<Record>);
+pub struct Disk {
+    medium: Arc<dyn Medium>,
+    record: Mutex<Record>,
+}
 
 #[derive(Default)]
 struct Record {
+    last_flush: Option<Instant>,
     slowest_flush: Option<(Instant, Duration)>,
     /// When the last flush ended, and the sum of the slow ones since there was a quick one.
     slow_streak: Option<(Instant, Duration)>,
@@ -37,6 +43,7 @@ struct Record {
 impl Record {
     fn note_flush(&mut self, began: Instant, ended: Instant) {
         let took = ended - began;
+        self.last_flush = Some(ended);
         if Some(took) >= lately(self.slowest_flush) {
             self.slowest_flush = Some((ended, took));
         }
@@ -60,38 +67,47 @@ fn lately(noted: Option<(Instant, Duration)>) -> Option<Duration> {
 }
 
 impl Disk {
+    pub(crate) fn new(medium: Arc<dyn Medium>) -> Disk {
+        Disk { medium, record: Mutex::default() }
+    }
+
+    /// Whether a flush is under way, or has ended within the last `period`.
+    pub fn has_flushed_within(&self, period: Duration) -> bool {
+        let record = self.record.lock();
+        !record.under_way.is_empty() || record.last_flush.is_some_and(|ended| ended.elapsed() < period)
+    }
+
     /// How long the slowest recent flush took: what a mirror on an equally busy disk should be forgiven.
     pub fn slowest_flush_lately(&self) -> Option<Duration> {
-        let record = self.0.lock();
+        let record = self.record.lock();
         lately(record.slowest_flush).max(record.overdue().map(|began| began.elapsed()))
     }
 
     /// Tells a disk that has become slow from one that hesitated once.
     pub fn slow_streak(&self) -> Duration {
-        let record = self.0.lock();
+        let record = self.record.lock();
         let so_far = record.overdue().map(|began| record.streak_with(began, Instant::now()));
         so_far.or(lately(record.slow_streak)).unwrap_or_default()
     }
 
     /// How long it has been full, or failing writes.
     pub(crate) fn unfit_for(&self) -> Duration {
-        self.0.lock().unfit_since.map_or(Duration::ZERO, |since| since.elapsed())
+        self.record.lock().unfit_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(crate) fn flush(&self, file: &File) -> io::Result<()> {
-        self.timed(|| file.sync_data())
+        self.timed(|| self.medium.flush_file(file))
     }
 
     pub(crate) fn flush_folder(&self, folder: &Path) -> io::Result<()> {
-        let folder = File::open(folder)?;
-        self.timed(|| folder.sync_all())
+        self.timed(|| self.medium.flush_folder(folder))
     }
 
     fn timed(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let began = Instant::now();
-        self.0.lock().under_way.push(began);
+        self.record.lock().under_way.push(began);
         let result = self.observe(flush());
-        let mut record = self.0.lock();
+        let mut record = self.record.lock();
         let this = record.under_way.iter().position(|other| *other == began);
         record.under_way.swap_remove(this.expect("only this call removes what it added"));
         result.map(|()| record.note_flush(began, Instant::now()))
@@ -100,14 +116,14 @@ impl Disk {
     /// Notes the result of a write. A lack of space is left to [`Disk::examine`], since a rollback may cure it.
     pub(crate) fn observe<T>(&self, result: io::Result<T>) -> io::Result<T> {
         if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::StorageFull) {
-            self.0.lock().last_failure = Some(Instant::now());
+            self.record.lock().last_failure = Some(Instant::now());
         }
         result
     }
 
     pub(crate) fn examine(&self, folder: &Path) {
         let has_room = free_bytes(folder).is_ok_and(|free| free >= LEAST_FREE_BYTES);
-        let mut record = self.0.lock();
+        let mut record = self.record.lock();
         let is_fit = has_room && record.last_failure.is_none_or(|at| at.elapsed() >= LATELY);
         record.unfit_since = if is_fit { None } else { record.unfit_since.or(Some(Instant::now())) };
     }
@@ -146,9 +162,9 @@ mod tests {
 
     #[test]
     fn a_slow_flush_counts_before_it_has_ended() {
-        let disk = Disk::default();
+        let disk = Disk::new(crate::Settings::default().medium);
         let wait = Duration::from_secs(3);
-        disk.0.lock().under_way.push(Instant::now() - wait);
+        disk.record.lock().under_way.push(Instant::now() - wait);
         assert!(disk.slow_streak() >= wait && disk.slowest_flush_lately() >= Some(wait));
     }
 

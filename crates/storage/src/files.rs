@@ -54,7 +54,7 @@ pub struct Files {
 }
 
 impl Files {
-    pub(crate) fn open(folder: &Path, other_copy: OtherCopy) -> Result<Arc<Files>> {
+    pub(crate) fn open(folder: &Path, disk: Disk, other_copy: OtherCopy) -> Result<Arc<Files>> {
         let dir = folder.join("files");
         let incoming = folder.join("incoming");
         if incoming.exists() {
@@ -64,7 +64,7 @@ impl Files {
         fs::create_dir_all(&dir)?;
         // The last process may have died between a rename and its flush, and a power cut could still undo that.
         for directory in [dir.as_path(), folder].into_iter().chain(folder.parent().filter(|parent| parent.is_dir())) {
-            File::open(directory)?.sync_all()?;
+            disk.flush_folder(directory)?;
         }
         let mut present = HashMap::new();
         for entry in fs::read_dir(&dir)? {
@@ -80,7 +80,7 @@ impl Files {
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
             drafts: AtomicU64::new(0),
-            disk: Disk::default(),
+            disk,
             other_copy,
         }))
     }

@@ -23,8 +23,6 @@ use crate::recovery::Extent;
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
-/// The log is rewritten when its tail outgrows both this and the checkpoint, which bounds its size and its replay.
-const SHORT_TAIL_BYTES: u64 = 4 << 20;
 
 pub(crate) enum Work {
     Append(Record),
@@ -57,12 +55,13 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     /// Carries on the log at `path` from `extent`, or else begins a new one with `checkpoint`.
-    pub fn start(
+    pub fn open(
         path: &Path,
         from: Result<Extent, Vec<Record>>,
         applied: CommitNumber,
         files: Arc<Files>,
-    ) -> Result<(LogWriter, watch::Receiver<Progress>)> {
+        short_tail_bytes: u64,
+    ) -> Result<(LogWriter, LogTask)> {
         let mut log = match from {
             Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent)?,
             Err(checkpoint) => OpenLog::create(path, &checkpoint, &files)?,
@@ -72,9 +71,14 @@ impl LogWriter {
         files.disk().flush(&log.file)?;
         let (queue, jobs) = mpsc::channel();
         let flushed = (log.inode, log.extent.end);
-        let (progress, watcher) = watch::channel(Progress { durable: applied, flushed, ..Progress::default() });
-        let thread = std::thread::Builder::new().name("log".into()).spawn(move || log.run(&jobs, &progress, &files))?;
-        Ok((LogWriter { queue: Some(queue), thread: Some(thread), jobs_queued: 0 }, watcher))
+        let progress = watch::Sender::new(Progress { durable: applied, flushed, ..Progress::default() });
+        let task = LogTask { log, jobs, batch: Vec::new(), progress, files, short_tail_bytes };
+        Ok((LogWriter { queue: Some(queue), thread: None, jobs_queued: 0 }, task))
+    }
+
+    pub fn run_in_background(&mut self, task: LogTask) -> io::Result<()> {
+        self.thread = Some(std::thread::Builder::new().name("log".into()).spawn(|| task.run())?);
+        Ok(())
     }
 
     /// Queues work for the log's thread. Once the work is flushed, every commit up to `applied` is durable.
@@ -89,6 +93,71 @@ impl Drop for LogWriter {
     fn drop(&mut self) {
         self.queue = None;
         let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Writes what has been queued. A thread runs it, except in a simulation.
+pub struct LogTask {
+    log: OpenLog,
+    jobs: mpsc::Receiver<Job>,
+    /// The jobs that have been taken from the queue, and not yet flushed.
+    batch: Vec<Job>,
+    progress: watch::Sender<Progress>,
+    files: Arc<Files>,
+    short_tail_bytes: u64,
+}
+
+impl LogTask {
+    /// Writes and flushes the next `most` jobs, unless the last batch has to be tried again. That may be done only if
+    /// it failed for lack of space.
+    pub fn write_some(&mut self, most: usize) -> io::Result<()> {
+        if self.batch.is_empty() {
+            self.batch.extend(self.jobs.try_iter().take(most));
+        }
+        if self.batch.is_empty() { Ok(()) } else { self.write_batch() }
+    }
+
+    pub(crate) fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    fn run(mut self) {
+        while let Some(batch) = next_batch(&self.jobs) {
+            self.batch = batch;
+            while let Err(error) = self.write_batch() {
+                let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+                if !is_full || self.progress.is_closed() {
+                    return;
+                }
+                std::thread::sleep(RETRY_WHEN_FULL);
+            }
+        }
+    }
+
+    fn write_batch(&mut self) -> io::Result<()> {
+        debug_assert!(
+            self.batch.iter().all(|job| job.applied >= self.progress.borrow().durable),
+            "the last durable commit never moves backwards"
+        );
+        self.progress.send_modify(|progress| progress.busy_since = progress.busy_since.or(Some(Instant::now())));
+        if let Err(error) = self.log.write(&self.batch, &self.files) {
+            let kind = error.kind();
+            self.progress.send_modify(|progress| progress.error = Some(error.into()));
+            return Err(kind.into());
+        }
+        let batch = std::mem::take(&mut self.batch);
+        let Extent { checkpoint_bytes, end } = self.log.extent;
+        self.progress.send_modify(|progress| {
+            *progress = Progress {
+                jobs_flushed: progress.jobs_flushed + batch.len() as u64,
+                durable: batch.last().map_or(progress.durable, |job| job.applied),
+                flushed: (self.log.inode, end),
+                busy_since: None,
+                is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(self.short_tail_bytes),
+                error: None,
+            };
+        });
+        Ok(())
     }
 }
 
@@ -113,37 +182,8 @@ impl OpenLog {
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
         // Otherwise a power cut could bring the old log back, without what is appended to the new.
-        File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        files.disk().flush_folder(path.parent().unwrap_or(path))?;
         OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end })
-    }
-
-    fn run(&mut self, jobs: &mpsc::Receiver<Job>, progress: &watch::Sender<Progress>, files: &Files) {
-        while let Some(batch) = next_batch(jobs) {
-            debug_assert!(
-                batch.iter().all(|job| job.applied >= progress.borrow().durable),
-                "the last durable commit never moves backwards"
-            );
-            progress.send_modify(|progress| progress.busy_since = Some(Instant::now()));
-            while let Err(error) = self.write(&batch, files) {
-                let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-                progress.send_modify(|progress| progress.error = Some(error.into()));
-                if !is_full || progress.is_closed() {
-                    return;
-                }
-                std::thread::sleep(RETRY_WHEN_FULL);
-            }
-            let Extent { checkpoint_bytes, end } = self.extent;
-            progress.send_modify(|progress| {
-                *progress = Progress {
-                    jobs_flushed: progress.jobs_flushed + batch.len() as u64,
-                    durable: batch.last().map_or(progress.durable, |job| job.applied),
-                    flushed: (self.inode, end),
-                    busy_since: None,
-                    is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(SHORT_TAIL_BYTES),
-                    error: None,
-                };
-            });
-        }
     }
 
     /// May be tried again after a failure: it then writes everything afresh, and trusts nothing that it wrote before.

@@ -6,17 +6,19 @@
 //! Invariant: nothing here is removed before the copy is whole and verified again, so never while it may be the only
 //! record of a commit.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use crate::Disk;
 
 const FOLDER: &str = "damaged";
 /// So many logs are kept for diagnosis after their data files have been released.
 const LOGS_KEPT: usize = 3;
 
 /// Returns where they are kept. From now on the log may be replaced, but must not be changed in place.
-pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+pub(crate) fn set_aside(folder: &Path, disk: &Disk) -> io::Result<PathBuf> {
     let log = inode_of(&folder.join("log"))?;
     // A start that fails after this, as on a full disk, must not make another folder each time that it is repeated.
     let number = match numbers(folder)?.pop() {
@@ -36,7 +38,7 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     }
     // Without this, a power cut could keep the new log and lose the links to the old one.
     for directory in [&kept.join("files"), &kept, &folder.join(FOLDER), folder] {
-        File::open(directory)?.sync_all()?;
+        disk.flush_folder(directory)?;
     }
     Ok(kept)
 }

@@ -28,18 +28,17 @@ use tokio::sync::watch;
 use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
 use crate::log::{Reader, Record};
-use crate::log_writer::{LogWriter, Progress, Work};
+use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
 use crate::recovery::Found;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
 use crate::{
-    Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, permutation, quarantine,
+    Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, conflicts,
+    permutation, quarantine,
 };
 
-/// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
-const INLINE_BUDGET_BYTES: usize = 8 << 20;
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Store {
@@ -50,6 +49,7 @@ pub struct Store {
     pages: Arc<PageFile>,
     permutations: Arc<PageFile>,
     file_numbers: AtomicU32,
+    inline_budget_bytes: usize,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
     saved_scrub: Mutex<ScrubState>,
@@ -80,20 +80,32 @@ struct State {
 impl Store {
     /// Refuses a folder of another cluster or segment, or whose log it cannot read, before changing anything in it.
     pub fn open(folder: &Path, identity: Identity, other_copy: OtherCopy) -> Result<Arc<Store>> {
+        let (store, log) = Store::open_with(folder, identity, other_copy, Settings::default())?;
+        store.state.lock().log.run_in_background(log)?;
+        Ok(store)
+    }
+
+    /// Like [`Store::open`], but starts no thread. The log is written only when the caller has the [`LogTask`] do so.
+    pub fn open_with(
+        folder: &Path,
+        identity: Identity,
+        other_copy: OtherCopy,
+        settings: Settings,
+    ) -> Result<(Arc<Store>, LogTask)> {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
         let found = Recovered::read(&log_path, identity, &pages)?;
-        let files = Files::open(folder, other_copy)?;
+        let files = Files::open(folder, Disk::new(settings.medium), other_copy)?;
         let (logged, extent) = match found {
             Found::Sound(logged, extent) => (logged, Some(extent)),
             Found::Nothing if files.present().is_empty() => (Recovered::default(), None),
             Found::Nothing => {
-                let kept = quarantine::set_aside(folder)?;
+                let kept = quarantine::set_aside(folder, files.disk())?;
                 tracing::error!("the log is missing; the data files are kept in {}", kept.display());
                 (Recovered::default(), None)
             }
             Found::Damaged { prefix, sound_bytes } => {
-                let kept = quarantine::set_aside(folder)?;
+                let kept = quarantine::set_aside(folder, files.disk())?;
                 tracing::error!("the log is damaged at byte {sound_bytes}; it is kept in {}", kept.display());
                 (prefix.unwrap_or_default(), None)
             }
@@ -101,7 +113,7 @@ impl Store {
         let from = extent.ok_or_else(|| logged.checkpoint(identity));
         let scrub = ScrubState::read(folder).unwrap_or_default();
         scrub.damaged.iter().for_each(|file| files.note(*file, Condition::Damaged));
-        let (log, progress) = LogWriter::start(&log_path, from, logged.applied(), files.clone())?;
+        let (log, task) = LogWriter::open(&log_path, from, logged.applied(), files.clone(), settings.short_tail_bytes)?;
         let open = OpenTransactions::default();
         let state = State {
             logged,
@@ -116,7 +128,7 @@ impl Store {
             log_repair_job: 0,
             refreshed_at: None,
         };
-        Ok(Arc::new(Store {
+        let store = Store {
             identity,
             folder: folder.to_owned(),
             log_path,
@@ -124,12 +136,14 @@ impl Store {
             pages,
             permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
             file_numbers: AtomicU32::new(0),
+            inline_budget_bytes: settings.inline_budget_bytes,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
             has_quarantine: AtomicBool::new(quarantine::is_in_use(folder)?),
-            progress,
+            progress: task.progress(),
             state: Mutex::new(state),
-        }))
+        };
+        Ok((Arc::new(store), task))
     }
 
     pub fn identity(&self) -> Identity {
@@ -355,7 +369,7 @@ impl Store {
 
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {
         let mut state = self.state.lock();
-        let fits = state.inline_bytes + bytes <= INLINE_BUDGET_BYTES;
+        let fits = state.inline_bytes + bytes <= self.inline_budget_bytes;
         state.inline_bytes += if fits { bytes } else { 0 };
         fits
     }
@@ -497,7 +511,7 @@ impl Store {
         if Reader::new(log)?.reaches(end, pace).unwrap_or(false) {
             return Ok(());
         }
-        match quarantine::set_aside(&self.folder) {
+        match quarantine::set_aside(&self.folder, self.files.disk()) {
             Ok(kept) => {
                 self.has_quarantine.store(true, Ordering::Relaxed);
                 tracing::error!("the log is damaged, and will be written again; it is kept in {}", kept.display());

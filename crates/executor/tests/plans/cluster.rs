@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use columnar::{FileBytes, FileSummary, VisibleFile};
 use futures::future::try_join_all;
 use interconnect::{Credentials, Network};
-use ledgerline_executor::{Executor, Job, JobReport, NewFile, Role, Tables, Tuning};
+use ledgerline_executor::{Checkpoints, Executor, Job, JobReport, NewFile, Role, Tables, Tuning};
 use memory::Broker;
 use model::{Batch, ClusterId, QueryId, Result, SegmentId, Site, StorageId, Term};
 use parking_lot::Mutex;
@@ -71,25 +71,34 @@ impl Cluster {
     }
 
     pub async fn run(&self, root: Node, tuning: Tuning) -> Result<Outcome> {
-        let plan = Arc::new(Plan { root, grid: plan::Grid::new(SEGMENTS, None, SegmentId(1)), cost: 0.0 });
-        let job = Job {
+        let plan = Plan { root, grid: plan::Grid::new(SEGMENTS, None, SegmentId(1)), cost: 0.0 };
+        let job = self.job(QueryId { term: Term(1), sequence: fresh_id().into(), attempt: 0 }, plan, tuning);
+        let segments = try_join_all((0..SEGMENTS).map(|id| self.run_segment(job.clone(), SegmentId(id))));
+        let (reports, batches) = tokio::try_join!(segments, self.run_coordinator(job.clone(), Arc::default()))?;
+        Ok(Outcome { batches, reports })
+    }
+
+    pub fn job(&self, query: QueryId, plan: Plan, tuning: Tuning) -> Job {
+        Job {
             plan_bytes: 0,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             most_workers: usize::MAX,
-            query: QueryId { term: Term(1), sequence: fresh_id().into(), attempt: 0 },
-            plan,
+            query,
+            plan: Arc::new(plan),
             routes: self.routes.as_slice().into(),
             context: expr::Context::default(),
             tuning,
-        };
+        }
+    }
+
+    pub async fn run_segment(&self, job: Job, id: SegmentId) -> Result<JobReport> {
+        let tables = self.tables[usize::from(id.0)].clone();
+        let load_folder = copy::LoadFolder { host: model::HostId(id.0), path: None };
+        self.processes[usize::from(id.0)].0.run(job, Role::Segment { id, tables, load_folder }).await
+    }
+
+    pub async fn run_coordinator(&self, job: Job, checkpoints: Arc<Checkpoints>) -> Result<Vec<Batch>> {
         let (results, mut received) = tokio::sync::mpsc::channel(2);
-        let segments = (0..).zip(&self.tables).map(|(id, tables)| Role::Segment {
-            id: SegmentId(id),
-            tables: tables.clone(),
-            load_folder: copy::LoadFolder { host: model::HostId(id), path: None },
-        });
-        let roles = segments.chain([Role::Coordinator { results, client_data: None, checkpoints: Default::default() }]);
-        let sites = self.processes.iter().zip(roles).map(|((executor, _), role)| executor.run(job.clone(), role));
         let collect = async {
             let mut batches = Vec::new();
             while let Some(batch) = received.recv().await {
@@ -97,9 +106,9 @@ impl Cluster {
             }
             Ok(batches)
         };
-        let (mut reports, batches) = tokio::try_join!(try_join_all(sites), collect)?;
-        reports.pop();
-        Ok(Outcome { batches, reports })
+        let (executor, _) = &self.processes[usize::from(SEGMENTS)];
+        let role = Role::Coordinator { results, client_data: None, checkpoints };
+        Ok(tokio::try_join!(executor.run(job, role), collect)?.1)
     }
 
     pub async fn rows(&self, root: Node, tuning: Tuning) -> Vec<Row> {

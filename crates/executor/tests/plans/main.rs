@@ -1,5 +1,6 @@
 //! Hand-made physical plans, run by several executors that talk over loopback.
 
+mod attempts;
 mod build;
 mod cluster;
 mod joins;

@@ -435,6 +435,16 @@ impl Process {
         false
     }
 
+    /// A statement that is cancelled after it has bundled does not tell the mirror. The two then hold different work.
+    fn bundle_unheard(&mut self, context: &mut Context, txn: TxnId) {
+        if let Some((work, tenure)) = self.store.work.get_mut(&txn).zip(self.replica.tenure())
+            && work.is_mirrored
+            && context.random.random_bool(0.3)
+        {
+            work.append(None, context.checker.changed(self.segment, txn, tenure));
+        }
+    }
+
     /// As `Store::prepare`.
     fn write_set(&self, bug: Option<Bug>, call: &Prepare) -> Option<WriteSet> {
         let tenure = self.replica.tenure();
@@ -452,6 +462,9 @@ impl Process {
 
     fn prepare(&mut self, context: &mut Context, disk: &Disk, leader: Node, call: &Prepare) -> Readiness {
         let readiness = self.replica.may_prepare(call, self.store.applied());
+        if readiness == Readiness::Ready {
+            self.bundle_unheard(context, call.txn);
+        }
         match readiness {
             // As in `Store::accept`, a record that has outlived its file is not voted for again.
             Readiness::Ready => match self.write_set(context.bug, call).filter(|_| disk.files.contains(&call.txn)) {

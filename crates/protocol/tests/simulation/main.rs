@@ -24,8 +24,6 @@ mod witnesses;
 mod work;
 mod world;
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_protocol::{ClusterLayout, Command};
@@ -64,7 +62,6 @@ fn endure_faults(mut world: World, seed: u64) -> Result<World, Violation> {
 #[derive(Debug, Default)]
 struct Totals {
     seeds: u64,
-    failed: Vec<u64>,
     commits: u64,
     reads: u64,
     changes_of_membership: u64,
@@ -72,32 +69,16 @@ struct Totals {
 }
 
 fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Totals {
-    let number = |name, default| std::env::var(name).map_or(default, |number| number.parse().unwrap());
-    let first = number("LEDGERLINE_FIRST_SEED", 0);
-    let end = first + number("LEDGERLINE_SEEDS", 300);
-    let next = AtomicU64::new(first);
-    let totals = Mutex::new(Totals::default());
-    let run_some = || {
-        while let seed = next.fetch_add(1, Ordering::Relaxed)
-            && seed < end
-        {
-            let outcome = simulate(seed).inspect_err(|violation| println!("seed {seed}: {}", violation.0));
-            let mut totals = totals.lock().unwrap();
-            totals.seeds += 1;
-            let Ok(world) = outcome else {
-                totals.failed.push(seed);
-                continue;
-            };
-            totals.commits += world.state.commit().0;
-            totals.reads += world.checker.reads;
-            totals.changes_of_membership += world.state.epoch().0;
-            totals.takeovers += world.checker.takeovers;
-        }
+    let mut totals = Totals::default();
+    let add = |world: World| {
+        totals.commits += world.state.commit().0;
+        totals.reads += world.checker.reads;
+        totals.changes_of_membership += world.state.epoch().0;
+        totals.takeovers += world.checker.takeovers;
     };
-    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_some))));
-    let totals = totals.into_inner().unwrap();
+    let simulate = |seed| simulate(seed).unwrap_or_else(|violation| panic!("{}", violation.0));
+    totals.seeds = testbed::run_seeds(300, simulate, add);
     println!("{totals:?}");
-    assert!(totals.failed.is_empty(), "these seeds failed: {:?}", totals.failed);
     totals
 }
 

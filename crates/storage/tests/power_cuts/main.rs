@@ -1,0 +1,92 @@
+//! A seeded, deterministic simulation of one segment on real stores, whose disks lose and tear what was not flushed.
+//!
+//! Three hosts each run a real [`Store`](ledgerline_storage::Store) and a real [`Replica`](protocol::Replica), and the
+//! log is the real [`ClusterState`](protocol::ClusterState). Transactions insert, delete, patch, compact and bundle, and
+//! they conflict. Their statements are given up half done, or finish unheard. Calls come late and twice. A process dies
+//! between any two steps or at any flush, with its host's power or without, and a flush may find the disk full.
+//!
+//! The leader has no failure detector: it proposes any change of members that some report, however old, would allow.
+//! The protocol's own simulation covers the detector, time and many segments, on a model of the store.
+//!
+//! `LEDGERLINE_SEEDS=10000 cargo test --release --workspace --test power_cuts` runs the long version.
+
+mod clients;
+mod copy;
+mod disk;
+mod rows;
+mod world;
+
+use testbed::{assert_some_seed_fails, run_seeds};
+
+use crate::world::{Tally, World};
+
+/// Planted in the disks and the drivers, to show that the checks can fail.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bug {
+    SkipFlushOfLog,
+    SkipFlushOfCheckpoint,
+    SkipFlushOfLogsName,
+    SkipFlushOfDataFile,
+    SkipFlushOfDataFilesName,
+    SkipFlushesAtStart,
+    AnswerBeforeTheFlush,
+    DiscardWhileBehind,
+    CountAnUnheardAttempt,
+    PrepareWithoutTheLock,
+}
+
+fn simulate(seed: u64, bug: Option<Bug>) -> Tally {
+    World::new(seed, bug).run()
+}
+
+#[test]
+fn the_promises_hold_on_disks_that_lose_and_tear_writes() {
+    let mut total = Tally::new();
+    let add = |tally: Tally| tally.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
+    let seeds = run_seeds(300, |seed| simulate(seed, None), add);
+    println!("{seeds} seeds: {total:#?}");
+    assert!(total["commits"] > 5 * seeds && total["reads"] > 10 * seeds, "too little happened to prove much");
+    for what in ["conflicts", "takeovers", "patches", "compactions", "manifests", "torn files", "damaged logs"] {
+        assert!(total[what] > seeds / 20, "there were too few {what}");
+    }
+}
+
+#[test]
+fn a_seed_always_plays_out_the_same() {
+    (0..10).for_each(|seed| assert_eq!(simulate(seed, None), simulate(seed, None)));
+}
+
+#[track_caller]
+fn assert_caught(bug: Bug, symptom: &str) {
+    assert_some_seed_fails(3000, symptom, |seed| simulate(seed, Some(bug)));
+}
+
+#[test]
+fn leaving_out_any_kind_of_flush_is_caught() {
+    assert_caught(Bug::SkipFlushOfLog, "lost a write set");
+    assert_caught(Bug::SkipFlushOfCheckpoint, "went back");
+    assert_caught(Bug::SkipFlushOfLogsName, "lost a write set");
+    assert_caught(Bug::SkipFlushOfDataFile, "lost a file");
+    assert_caught(Bug::SkipFlushOfDataFilesName, "lost a file");
+    assert_caught(Bug::SkipFlushesAtStart, "went back");
+}
+
+#[test]
+fn answering_before_the_flush_is_caught() {
+    assert_caught(Bug::AnswerBeforeTheFlush, "lost a write set");
+}
+
+#[test]
+fn discarding_before_the_chain_is_applied_is_caught() {
+    assert_caught(Bug::DiscardWhileBehind, "never recovered");
+}
+
+#[test]
+fn counting_an_attempt_that_was_not_heard_of_is_caught() {
+    assert_caught(Bug::CountAnUnheardAttempt, "wrong rows");
+}
+
+#[test]
+fn letting_two_writers_delete_one_row_is_caught() {
+    assert_caught(Bug::PrepareWithoutTheLock, "deleted one row");
+}
