@@ -17,13 +17,6 @@ cluster, which gave up live copies and leaders ([many segments](many-segments.md
 
 Suspicion is cheap and giving up is dear, so they are separate. A suspected host keeps its roles. New reads use the other copies, and only attempts under 2 s old start again. Older ones wait for the verdict.
 
-## Outages
-
-`bench/robustness/faults --close '--rows 30000000 --decks 16'`, on one VM of 8 cores: 4 hosts of 2 segments, 40 clients and the writer. These are the seconds in which no recorded client got a read, and a commit.
-"Before" is 7aecfd83, where mirrors already answered reads. It had one run. RUNS
-
-TABLE
-
 ## False failovers
 
 `bench/robustness/starvation.py --cores 2 --hogs 16 --rows 1000000 --decks 1` packs 48 hosts of 4 segments on two cores, beside 16 busy loops. Nothing fails, so whatever is given up was alive.
@@ -51,10 +44,15 @@ The load took 49 s before, and 66 to 68 s after. The builds differ in much else,
 - **Neighbours' opinions** arrive after 2.5 s, which is too late to help. A host's own other copies are a quicker second opinion.
 - **A lower priority for query threads** was not tried. It would help heartbeats, but would give a shared machine away to other programs.
 
+## What an independent review found
+
+**A host could delete a dropped copy on old reports.** While the cluster ran late, `status` no longer took a missed roll call for a copy being down. But a host asked that same question before deleting a
+folder, so both members could have been gone for up to 12 s. The leader now allows a deletion only when both have answered since it was asked.
+
 ## What remains
 
 - The two statements that were still run again met the 5 s within which a process must be told a newcomer's proof. That limit keeps strangers from holding sockets, so it stays.
 - A coordinator whose control threads spin for ever is taken for starved, and is replaced only after 18 s.
 - A host that really stalls for 2 to 4 s, on an otherwise prompt cluster, now loses its roles where it used to keep them. Likewise the leader's, from 1.65 s.
 - A writer's session through a standby ends if that standby misses three checks. Those are now stretched too, which is the likeliest cause of a COPY that once lost its connection with no fault. That loss was never reproduced.
-- Nothing here was run on separate machines, or on more than 48 hosts. CUTS
+- Nothing here was run on separate machines, or on more than 48 hosts. A cut that no planned probe covers is checked only by a unit test.

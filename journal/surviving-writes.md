@@ -58,15 +58,21 @@ A primary that was killed used to get its role back as soon as it restarted, sin
 At `ca03dd16` we ran 640,000 seeds, short of the million that was the aim, and 10,000 more after later merges. None broke a rule of safety. It runs the real `Replica`, `WorkPosition`, `TenureHistory` and log, but models the store, with one file for each transaction.
 `crates/storage/tests/store/takeover.rs` takes real stores through the same steps.
 
-Two of its new checks were too strict at first, and were narrowed to transactions that may still commit. After a transaction has ended, a late call can bring back an old write set, or begin its work anew; nothing reads either.
+**Two of its checks were narrowed, and are strict again.** After a transaction had ended, a late call could bring back an old write set, or begin its work anew. Nothing read either, so the checks were
+made to skip a transaction that a copy had let go of. An independent review held that to be the wrong way round. A copy now remembers which transactions have ended (`EndedTransactions`) and refuses their calls,
+and the checks have no exception. With the refusal left out, seed 15 fails.
 
-**Seven of those seeds fail to recover, and are not fixed.** In each, the disks at both of a segment's homes are replaced within 6 s. The simulation thought that survivable, and the segment is refused for good. Nothing is answered wrongly.
+**Seven of those seeds failed to recover.** In each, the disks at both of a segment's homes were replaced within 6 s, and the segment was refused for good although some disk had every commit. Nothing was answered wrongly.
+Each cause has a staged test in `lost_disks.rs`, since a seed means something else after any change.
 
-| Seeds at `ca03dd16` | Why the segment stays down |
-| --- | --- |
-| 132345, 214196 | A stand-in is whole, but the leader drops it on reports from just before. A real host would keep its folder, which the simulation does not model, but the leader would not bring it back by itself. |
-| 162281, 211794, 313670 | The first disk went back to a time when it had prepared the last commits. It cannot apply them, because the log has since forgotten their links. |
-| 345149, 362405 | The same, but what stops it is an outdated label. Here labels cost availability: the copy has the right rows, and cannot know that. |
+| Seeds at `ca03dd16` | Why the segment stayed down | What mends it |
+| --- | --- | --- |
+| 132345, 214196 | A stand-in was whole, but the leader dropped it on reports from just before. | It takes only reports of the present epoch, and recalls a dropped copy that its host has kept. |
+| 162281, 211794, 313670 | The first disk went back to a time when it had prepared the last commits, and the log had since forgotten their links. | A chain keeps its last eight links. A disk that has prepared more than eight commits and applied none of them is still refused. |
+| 345149, 362405 | The same, but what stopped it was an outdated label. The copy had the right rows, and could not know that. | If a second primary was asked, the commit record has a digest of the write set. |
+
+The digest made the check of labels useless, since an outdated label is now sometimes right, and two write sets really differed too seldom: a planted bug survived 5,000 seeds.
+So a simulated primary now often bundles just before it prepares, unheard by its mirror, and that bug is caught at seed 16.
 
 ## A load that commits as it goes
 

@@ -279,7 +279,13 @@ impl Draft {
         self.files.disk.flush(&self.file)?;
         self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
         // Without this flush, a power cut could leave a prepared transaction in the log but lose its file.
-        self.files.disk.flush_folder(&self.files.dir)?;
+        if let Err(error) = self.files.disk.flush_folder(&self.files.dir) {
+            // Nothing knows of a new file yet, so it would keep its room until the next start.
+            if !self.files.present.lock().contains_key(&id) {
+                self.files.remove(id);
+            }
+            return Err(error);
+        }
         self.files.present.lock().insert(id, (self.length, Condition::Sound));
         self.files.forget_descriptor(id);
         Ok(())

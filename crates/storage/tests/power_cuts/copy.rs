@@ -49,7 +49,7 @@ impl Process {
     }
 
     pub fn follow(&mut self, heartbeat: &Heartbeat, bug: Option<Bug>) -> std::result::Result<Report, Declined> {
-        if bug == Some(Bug::DiscardWhileBehind) && self.store.applied() < heartbeat.after {
+        if bug == Some(Bug::DiscardBeforeApplying) {
             (&*self.store).discard_ended(&heartbeat.open);
         }
         self.replica.follow(heartbeat, &mut &*self.store)?;

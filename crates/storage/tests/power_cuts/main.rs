@@ -30,7 +30,7 @@ pub enum Bug {
     SkipFlushOfDataFilesName,
     SkipFlushesAtStart,
     AnswerBeforeTheFlush,
-    DiscardWhileBehind,
+    DiscardBeforeApplying,
     CountAnUnheardAttempt,
     PrepareWithoutTheLock,
 }
@@ -78,7 +78,7 @@ fn answering_before_the_flush_is_caught() {
 
 #[test]
 fn discarding_before_the_chain_is_applied_is_caught() {
-    assert_caught(Bug::DiscardWhileBehind, "never recovered");
+    assert_caught(Bug::DiscardBeforeApplying, "never recovered");
 }
 
 #[test]

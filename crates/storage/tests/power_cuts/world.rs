@@ -344,9 +344,11 @@ impl World {
                 self.keep_up(host);
                 self.write_log(host, usize::MAX);
             }
+            let announced = self.state.clone();
             (0..10).for_each(|_| self.mend_membership());
             self.tidy_the_log();
-            calm_rounds = if self.whole_members().is_some() { calm_rounds + 1 } else { 0 };
+            // A copy declines its first heartbeat of a term, and so may need two to hear the last news.
+            calm_rounds = if self.whole_members().is_some() && self.state == announced { calm_rounds + 1 } else { 0 };
             if calm_rounds == 2 {
                 break;
             }

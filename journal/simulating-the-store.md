@@ -1,0 +1,39 @@
+# Simulating the real store, and attempts
+
+## The problem
+
+The protocol's simulation models the store: one file for each transaction, and a log that is flushed whole or not at all. It has no deletes, no compaction and no garbage, and its writers never conflict.
+A killed process loses no page cache, so no test in the suite would have noticed a missing flush. And no simulation ran a query's attempts at all.
+
+## The store
+
+| Option | Verdict |
+| --- | --- |
+| A file system in memory, behind a trait for every call | The quickest to run, but scans and the scrub use descriptors, direct reads and hard links. The seam would have run through all of the crate. Not built. |
+| A real store beside each modelled one, in the protocol's simulation | It would meet the failure detector's interleavings, but only the model's writes, which never delete. Not built. |
+| Real files in memory, and a seam only at flushes | Chosen. |
+
+Every flush goes through a `Medium`. The simulated one notes which bytes and names each flush covered, and so knows what a power cut may undo. A flush that the code leaves out is simply never noted.
+The log is written when the simulation says, and not by a thread. A process dies at a flush by unwinding from it. A seed takes about 8 ms, half of it in the kernel.
+
+`crates/storage/tests/power_cuts` has the rest. After every start, a copy is held to all that its disk's last process had told anyone. Every statement is held to the rows that it should see.
+
+Ten bugs are planted, and each is caught: six kinds of flush left out, an answer before its flush, a discard before the chain is applied, an unheard attempt that is counted, and two writers without the lock.
+
+**It found one bug.** If the flush of a folder failed after a file had got its name, as it may on a full disk, nothing knew of the file and it kept its room until the next start.
+
+The first version ended a run before the members had heard of the last horizon, and so compared their files too early. It now waits until the log has stood still for two rounds.
+
+## Attempts
+
+`crates/executor/tests/plans/attempts.rs` runs a join of two shuffles in rounds, on four real executors and their sockets. It gives attempts up at random, stops some of their sites and leaves the others running beside the
+next attempt. Whichever attempt ends, even a forsaken one, must have each row once. Two planted bugs are caught: reading a kept round again, and letting a forsaken attempt add rounds.
+
+**It is not deterministic.** A seed fixes the plan and the faults, and the threads do as they please. That would have taken a simulated scheduler and network under the executor.
+
+## What is still only modelled
+
+- Raft, and the coordinators' disk.
+- The segment server's tasks. Both simulations drive `Replica` and the store in the order that the server does, by code of their own.
+- The dispatcher's loop of retries. A result that is resumed has its own seeded test, and real clusters.
+- A disk that loses or damages what it has flushed is staged in `crates/storage/tests/store/damage.rs`, and not drawn at random.
