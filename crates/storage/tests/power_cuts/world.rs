@@ -64,6 +64,7 @@ pub struct World {
     pub next_row: Row,
     pub inline_budget_bytes: usize,
     short_tail_bytes: u64,
+    chance_of_fault: f64,
     tally: Tally,
 }
 
@@ -77,6 +78,7 @@ impl World {
         let mut world = World {
             inline_budget_bytes: *[0, 0, 50, 50, 200, 1 << 20].choose(&mut random).unwrap(),
             short_tail_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
+            chance_of_fault: *[0.01, 0.02, 0.04].choose(&mut random).unwrap(),
             random,
             bug,
             hosts: (0..HOSTS).map(host).collect(),
@@ -130,31 +132,39 @@ impl World {
 
     fn step(&mut self) {
         let host = self.random.random_range(0..HOSTS);
-        match self.random.random_range(0..1000) {
-            0..350 => self.advance_a_client(),
-            350..550 => self.send_heartbeat(host, 0.1),
-            550..720 => {
+        if self.random.random_bool(self.chance_of_fault) {
+            return self.strike(host);
+        }
+        match self.random.random_range(0..100) {
+            0..40 => self.advance_a_client(),
+            40..56 => self.send_heartbeat(host, 0.1),
+            56..76 => {
                 let most_jobs = *[1, 2, usize::MAX, usize::MAX].choose(&mut self.random).unwrap();
                 self.write_log(host, most_jobs);
             }
-            720..810 => self.keep_up(host),
-            810..850 => self.read(host),
-            850..870 => self.deliver_a_late_call(),
-            870..930 => self.mend_membership(),
-            930..936 => self.change_membership(),
-            936..960 => self.tidy_the_log(),
-            960..980 => (0..HOSTS).for_each(|host| self.start(host)),
-            980..988 => {
-                let cuts_power = self.random.random_bool(0.7);
+            76..83 => self.keep_up(host),
+            83..86 => self.read(host),
+            86..88 => self.deliver_a_late_call(),
+            88..95 => self.mend_membership(),
+            95..97 => self.tidy_the_log(),
+            _ => (0..HOSTS).for_each(|host| self.start(host)),
+        }
+    }
+
+    fn strike(&mut self, host: usize) {
+        match self.random.random_range(0..30) {
+            0..12 => {
+                let cuts_power = self.random.random_bool(0.8);
                 let mishap = if self.random.random_bool(0.2) { Mishap::Full } else { Mishap::Death { cuts_power } };
                 self.hosts[host].disk.plan(Some((self.random.random_range(0..6), mishap)));
             }
-            988..991 => self.kill(host, true),
-            991..993 => self.kill(host, false),
-            993..995 => (0..HOSTS).for_each(|host| self.kill(host, true)),
-            995..997 => self.hosts[host].backup = self.hosts[host].disk.after_power_cut(&mut self.random).0,
-            997..999 => self.put_back_an_old_disk(host),
-            _ => self.elect(),
+            12 => self.kill(host, true),
+            13 => self.kill(host, false),
+            14 => (0..HOSTS).for_each(|host| self.kill(host, true)),
+            15..17 => self.hosts[host].backup = self.hosts[host].disk.after_power_cut(&mut self.random).0,
+            17..19 => self.put_back_an_old_disk(host),
+            19 => self.elect(),
+            _ => self.change_membership(),
         }
     }
 
