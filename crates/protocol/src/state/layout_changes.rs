@@ -121,7 +121,7 @@ fn no_room() -> model::SqlError {
 
 #[cfg(test)]
 mod tests {
-    use model::Term;
+    use model::{CommitNumber, Term};
 
     use super::LayoutChange::*;
     use super::*;
