@@ -390,6 +390,7 @@ impl Dispatch {
             memory: &self.memory,
             record,
             delivery,
+            has_effect: self.query.root.has_effect(),
             checkpoints: Arc::default(),
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
