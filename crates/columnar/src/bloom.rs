@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::PlainBlock;
 use crate::file::{Extent, FileBytes};
-use crate::sketch::scramble;
+use crate::scramble::scramble;
 use crate::strings::Strings;
 use crate::zone::{Zone, keys_are_values, order_key, order_keys, without_nulls};
 

@@ -32,6 +32,7 @@ mod key_filter;
 mod mask;
 mod patch;
 mod scan;
+mod scramble;
 mod sketch;
 mod strings;
 mod writer;

@@ -22,9 +22,10 @@ use model::catalog::TableColumn;
 use model::copying::take;
 use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
 
+use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::footer::{ColumnIndex, Footer};
 use crate::scan::cursor_over;
-use crate::writer::{Contents, LARGE_BLOCK_BYTES};
+use crate::writer::Contents;
 use crate::{FileSummary, FileWriter, ScanCursor, Sketch, VisibleFile, WriteOptions};
 
 /// A smaller file is cheap to rewrite, and will soon be merged anyway.

@@ -17,6 +17,7 @@ use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
+use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
@@ -39,7 +40,6 @@ const TEXT_BYTES: usize = 2 << 20;
 const MAX_WAITING_BATCHES: usize = 64;
 /// A block's strings, and a row group, may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
 const BYTES_PER_COLUMN: usize = 32 << 10;
-pub(crate) const LARGE_BLOCK_BYTES: usize = 3 << 20;
 /// Shared by the paged dictionaries that are being filled, and the encoders of tokens.
 const DICTIONARY_BYTES: usize = 8 << 20;
 /// Shared by the Bloom filters that wait for their stripes to fill.

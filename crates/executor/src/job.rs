@@ -1,15 +1,15 @@
 //! What a site is asked to run, and what it answers.
 
+use std::collections::HashSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
 use model::{Batch, QueryId, Result, RuleSet, Site};
-use plan::physical::{NodeMetrics, NodeObservation, Plan};
+use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
-use crate::runtime::phases;
 use crate::tables::Tables;
 
 /// What every site of a query is told.
@@ -50,7 +50,7 @@ impl Tuning {
     /// with other senders', and scans skip more of a table that kept its order.
     #[must_use]
     pub fn for_plan(self, plan: &Plan) -> Self {
-        let is_halved = plan.grid.has_relays() || !phases::loading(&plan.root).is_empty();
+        let is_halved = plan.grid.has_relays() || !loading(&plan.root).is_empty();
         Self { motion_buffer_bytes: self.motion_buffer_bytes.div_ceil(if is_halved { 2 } else { 1 }), ..self }
     }
 }
@@ -91,4 +91,16 @@ pub enum Role {
         /// What has been [applied](Checkpoints::apply_to) to the plan. The job adds to it.
         checkpoints: Arc<Checkpoints>,
     },
+}
+
+/// The nodes whose rows flow into an `Insert` without stopping on the way.
+pub(crate) fn loading(root: &Node) -> HashSet<NodeId> {
+    let mut nodes = HashSet::new();
+    let mut pending = Vec::new();
+    root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
+    while let Some(node) = pending.pop() {
+        nodes.insert(node.id);
+        pending.extend(node.streamed_inputs());
+    }
+    nodes
 }

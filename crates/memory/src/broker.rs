@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::{QueryAllocations, charge_to_process};
-use crate::spill::{SpillArea, SpillBlocks, SpillPages, SpillWriter};
+use crate::spill_area::SpillArea;
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -239,7 +239,7 @@ pub enum QuerySpeed {
 #[derive(Clone)]
 pub struct Account {
     holder: Arc<Holder>,
-    meter: Arc<Meter>,
+    pub(crate) meter: Arc<Meter>,
 }
 
 impl Account {
@@ -315,16 +315,8 @@ impl Account {
         reservation.require(bytes).map(|()| reservation)
     }
 
-    pub fn spill(&self) -> Result<SpillWriter> {
-        Ok(SpillWriter::new(self.holder.broker.spill_area.clone(), self.meter.clone()))
-    }
-
-    pub fn spill_blocks(&self) -> Result<SpillBlocks> {
-        SpillBlocks::new(self.holder.broker.spill_area.clone(), self.meter.clone())
-    }
-
-    pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
-        SpillPages::new(self.holder.broker.spill_area.clone(), &self.meter, pages)
+    pub(crate) fn spill_area(&self) -> Arc<SpillArea> {
+        self.holder.broker.spill_area.clone()
     }
 
     pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {

@@ -37,6 +37,7 @@ pub mod packing;
 mod paging;
 mod refusal;
 mod spill;
+mod spill_area;
 mod step;
 mod weighing;
 

@@ -7,39 +7,37 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::buffer::Buffer;
-use model::{Batch, Result, SqlError, SqlState};
+use model::{Batch, Result, SqlError};
 use parking_lot::Mutex;
 
-use crate::broker::Meter;
+use crate::broker::{Account, Meter};
 use crate::packing::{self, Compression, NarrowBatch};
+use crate::spill_area::SpillArea;
 
 const HEADER_BYTES: usize = 8;
-/// The disk's free space is looked at each time that spill files have grown by this much.
-const QUOTA_STRIDE: u64 = 64 << 20;
 /// While a process's spill files are no larger, they are likely to be gone before the kernel writes them out. Then
 /// compressing them costs more than the copies that it saves.
 const CACHED_BYTES: u64 = 512 << 20;
 
-/// The folder that a process spills in.
-pub(crate) struct SpillArea {
-    dir: PathBuf,
-    used: AtomicU64,
+impl Account {
+    pub fn spill(&self) -> Result<SpillWriter> {
+        Ok(SpillWriter::new(self.spill_area(), self.meter.clone()))
+    }
+
+    pub fn spill_blocks(&self) -> Result<SpillBlocks> {
+        SpillBlocks::new(self.spill_area(), self.meter.clone())
+    }
+
+    pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
+        SpillPages::new(self.spill_area(), &self.meter, pages)
+    }
 }
 
 impl SpillArea {
-    pub(crate) fn new(dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self { dir, used: AtomicU64::new(0) })
-    }
-
-    pub(crate) fn used(&self) -> u64 {
-        self.used.load(Relaxed)
-    }
-
     /// Appends a batch to `out` as one block.
     fn pack(&self, batch: &NarrowBatch, out: &mut Vec<u8>) -> Result<()> {
         let start = out.len();
@@ -48,20 +46,6 @@ impl SpillArea {
         packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, out)?;
         seal(&mut out[start..]);
         Ok(())
-    }
-
-    /// The quota: a process's spill files never take more than they leave free, so commits always have room.
-    fn check_quota(&self, before: u64, after: u64) -> Result<()> {
-        if before / QUOTA_STRIDE == after / QUOTA_STRIDE {
-            return Ok(());
-        }
-        let disk = nix::sys::statvfs::statvfs(&self.dir).map_err(std::io::Error::from)?;
-        if after <= disk.blocks_available() * disk.fragment_size() {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::DISK_FULL, "temporary files exceed their quota")
-            .detail(format!("They take {} MiB on one segment, which is more than its disk has left.", after >> 20))
-            .hint("Filter earlier or select fewer columns, and check that no join lacks its condition."))
     }
 }
 
@@ -302,8 +286,10 @@ impl SpillPages {
 mod tests {
     use model::{Layout, Value};
 
+    use model::SqlState;
+
     use super::*;
-    use crate::Account;
+    use crate::spill_area::QUOTA_STRIDE;
 
     fn spill(numbers: std::ops::Range<i128>) -> SpillFile {
         let mut writer = Account::standalone(0).spill().unwrap();

@@ -1,6 +1,6 @@
 //! Declares a request that one process can make of another. The interconnect carries it.
 
-use crate::codec::{Format, Message};
+use crate::codec::{Format, Message, Samples};
 
 /// `host:port`.
 pub type Address = String;
@@ -30,4 +30,10 @@ pub trait Call: Message + Send + 'static {
     const LANE: Lane;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
+}
+
+impl Samples {
+    pub fn add_call<C: Call>(&mut self, name: &'static str, declaration: &str) {
+        self.add_with_reply::<C, C::Reply>(name, declaration, C::NAME);
+    }
 }

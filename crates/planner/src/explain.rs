@@ -13,7 +13,7 @@ use plan::physical::{
 };
 use plan::{Grid, Window, WindowFunction};
 
-use crate::{NodeActuals, Planned};
+use crate::{NodeActuals, Planned, Revision};
 
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
 pub fn explain(planned: &Planned, costs: bool, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
@@ -26,14 +26,6 @@ pub fn explain(planned: &Planned, costs: bool, actuals: Option<&HashMap<NodeId, 
         writer.revisions();
     }
     writer.lines
-}
-
-/// A plan that was given up while it ran, and why.
-#[derive(Clone, Debug)]
-pub struct Revision {
-    ran_for: Duration,
-    surprises: Vec<String>,
-    joins: Vec<String>,
 }
 
 impl Revision {

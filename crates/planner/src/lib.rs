@@ -35,9 +35,11 @@ mod feedback;
 mod finish;
 mod join;
 mod locus;
+mod observed;
 mod outline;
 mod path;
 mod place;
+mod planned;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
@@ -46,28 +48,19 @@ mod validate;
 
 use expr::{Column, Context};
 use model::catalog::Distribution;
-use model::{Result, RuleSet, SegmentId};
+use model::{Result, SegmentId};
 use plan::Columns;
 use plan::logical::{Logical, Query};
-use plan::physical::Plan;
 
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
-pub use explain::{Revision, explain};
-pub use feedback::{Feedback, Findings, Sensitivity, Trace, findings};
+pub use explain::explain;
+pub use feedback::{Feedback, Trace};
+pub use observed::{Findings, Sensitivity, findings};
 pub use outline::{OutlineNode, outline};
-
-pub struct Planned {
-    pub plan: Plan,
-    pub columns: Columns,
-    /// The rules that made this plan what it is.
-    pub fired: RuleSet,
-    pub trace: Trace,
-    /// The earlier plans of the statement that were given up for this one, oldest first.
-    pub revisions: Vec<Revision>,
-}
+pub use planned::{Planned, Revision};
 
 /// How many of the cluster's first segments have a copy of each replicated table that a plan reads.
 pub fn segments_with_every_copy(plan: &Logical, cluster_segments: u16) -> u16 {

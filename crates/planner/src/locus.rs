@@ -200,3 +200,14 @@ impl Locus {
         if keys.iter().any(|equals| equals.is_empty()) { self.sites.into() } else { Self { keys, ..*self } }
     }
 }
+
+/// How rows get from one locus to another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Move {
+    #[default]
+    Stay,
+    Gather,
+    Broadcast,
+    Redistribute,
+    RoundRobin,
+}

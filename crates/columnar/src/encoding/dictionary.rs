@@ -29,7 +29,7 @@ const MOST_PAGED_BYTES: usize = 2 << 20;
 const PAGE_BYTES: usize = 32 << 10;
 const FORCED_PAGE_ENTRIES: usize = 5;
 /// No block of codes stands for more than this, since a block ends with the value that takes it past its own limit.
-const MOST_BLOCK_BYTES: usize = crate::writer::LARGE_BLOCK_BYTES + MOST_PAGED_BYTES;
+const MOST_BLOCK_BYTES: usize = super::LARGE_BLOCK_BYTES + MOST_PAGED_BYTES;
 /// Fewer repeats than this in a block say nothing about the number of distinct values.
 const LEAST_REPEATS: usize = 4;
 /// A dictionary this small stays in the processor's cache.

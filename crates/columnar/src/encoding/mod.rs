@@ -35,6 +35,9 @@ pub(crate) use tokens::TokenDecoder;
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
+/// The most that a block's strings may take in a wide table.
+pub(crate) const LARGE_BLOCK_BYTES: usize = 3 << 20;
+
 /// Which of the forms that release 0.1 lacked a writer may use. Readers always know them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Encodings {

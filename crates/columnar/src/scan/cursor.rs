@@ -23,9 +23,8 @@ use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::{MORSEL_BLOCKS, Morsel, Origin, Scan};
-use crate::encoding::{Dictionary, TokenDecoder};
+use crate::encoding::{Dictionary, LARGE_BLOCK_BYTES, TokenDecoder};
 use crate::footer::PartialFooter;
-use crate::writer::LARGE_BLOCK_BYTES;
 use crate::zone::Verdict;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.

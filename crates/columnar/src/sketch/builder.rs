@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use model::batch::flat_bytes;
 use model::{Batch, ColumnNumber, Type, Value};
 
-use super::distinct::{DistinctCounter, scramble};
+use super::distinct::DistinctCounter;
 use super::{ColumnSketch, Sketch, widen};
 use crate::encoding::PlainBlock;
+use crate::scramble::scramble;
 use crate::strings::Strings;
 
 /// Shared by the columns.

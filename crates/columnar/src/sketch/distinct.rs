@@ -6,6 +6,7 @@ use model::Layout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::PlainBlock;
+use crate::scramble::scramble;
 use crate::strings::Strings;
 use crate::zone::keys_are_values;
 
@@ -88,12 +89,4 @@ impl DistinctCounter {
         }
         registers * registers / (2.0 * std::f64::consts::LN_2 * (used + registers * unused))
     }
-}
-
-/// SplitMix64's output function.
-pub(crate) fn scramble(value: i64) -> u64 {
-    let mut hash = (value as u64).wrapping_add(0x9e37_79b9_7f4a_7c15);
-    hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    hash ^ hash >> 31
 }

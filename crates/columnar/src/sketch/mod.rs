@@ -15,7 +15,6 @@ use model::{Batch, ColumnNumber, Result, SqlError, Value};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
-pub(crate) use distinct::scramble;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;

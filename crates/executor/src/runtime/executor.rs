@@ -85,7 +85,7 @@ impl Executor {
         // The job may arrive before the heartbeat that tells of a raise, and may use functions of the new version.
         model::version::activate(context.rules.version())?;
         let rules = context.rules.unfired();
-        let loading = phases::loading(&plan.root);
+        let loading = crate::job::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());

@@ -42,7 +42,7 @@ const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
 
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
-    let has_large_allowances = plan.grid.has_relays() && phases::loading(&plan.root).is_empty();
+    let has_large_allowances = plan.grid.has_relays() && crate::job::loading(&plan.root).is_empty();
     let allowances = tuning.motion_buffer_bytes / 2 * if has_large_allowances { LARGE_ALLOWANCE_FACTOR } else { 1 };
     let sizer = Sizer { grid: plan.grid, leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances };
     let mut waiting = MemoryNeed::default();

@@ -93,18 +93,6 @@ fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
     node.streamed_inputs().iter().for_each(|input| collect(input, below, phases));
 }
 
-/// The nodes whose rows flow into an `Insert` without stopping on the way.
-pub fn loading(root: &Node) -> HashSet<NodeId> {
-    let mut nodes = HashSet::new();
-    let mut pending = Vec::new();
-    root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
-    while let Some(node) = pending.pop() {
-        nodes.insert(node.id);
-        pending.extend(node.streamed_inputs());
-    }
-    nodes
-}
-
 /// The motion that brings a COPY's pieces to its parsers and the one that takes their rows, if that redistributes them.
 pub fn around_parsers(root: &Node) -> HashSet<NodeId> {
     let mut motions = HashSet::new();

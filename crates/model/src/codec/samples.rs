@@ -3,7 +3,6 @@
 //! Samples are generated from the declarations, so no type, variant or field can lack one.
 
 use super::{Format, from_bytes, to_bytes};
-use crate::call::Call;
 use crate::version::FormatVersion;
 
 /// Gives each part of a sample a different value, so that the bytes show which part went where.
@@ -86,9 +85,14 @@ impl Samples {
         }
     }
 
-    pub fn add_call<C: Call>(&mut self, name: &'static str, declaration: &str) {
+    pub(crate) fn add_with_reply<C: super::Message, Reply: Format>(
+        &mut self,
+        name: &'static str,
+        declaration: &str,
+        wire_name: &str,
+    ) {
         if C::SINCE <= self.version {
-            let reply = self.line::<C::Reply>(&format!("reply to \"{}\"", C::NAME), "", 0);
+            let reply = self.line::<Reply>(&format!("reply to \"{wire_name}\""), "", 0);
             let lines = vec![self.line::<C>(name, declaration, 0), reply];
             self.entries.push(Sample { name, lines, call_since: Some(C::SINCE) });
         }

@@ -10,18 +10,9 @@ use plan::physical::{Gang, HotKeys, Motion, Operator, Routing};
 use super::Planner;
 use crate::cost::{self, Volume};
 use crate::estimate::ColumnProfile;
+pub use crate::locus::Move;
 use crate::locus::{Locus, Sites};
 use crate::path::Path;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Move {
-    #[default]
-    Stay,
-    Gather,
-    Broadcast,
-    Redistribute,
-    RoundRobin,
-}
 
 #[derive(Clone, Copy)]
 pub struct Cluster {

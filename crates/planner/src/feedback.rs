@@ -1,15 +1,13 @@
 //! Corrects the planner's estimates with what a running plan has really found.
 //!
 //! A result is known by a [`ResultId`], which is the same in every plan of one query, whatever the order of its joins. Each
-//! plan has a [`Trace`] that says which of its nodes compute which results. [`observed`] turns the segments' observations of
+//! plan has a [`Trace`] that says which of its nodes compute which results. [`crate::observed`] turns the segments' observations of
 //! those nodes into [`Feedback`], with which the query can be planned again.
 //!
 //! To learn whether starting again would pay, the running plan must be costed with the same feedback. So the trace also
 //! records each [`JoinChoice`], and the search can be made to repeat those choices.
 //!
 //! Invariant: no answer depends on anything here. Two results that share an id only share an estimate.
-
-mod observed;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -18,10 +16,8 @@ use expr::Expr;
 use plan::logical::Logical;
 use plan::physical::NodeId;
 
-pub use observed::{Findings, Sensitivity, findings};
-
+use crate::locus::Move;
 use crate::path::Choices;
-use crate::place::Move;
 
 /// Names a set of rows that a query may compute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,12 +39,12 @@ impl ResultId {
 /// What is known of the number of rows in a result. `most` may be infinite.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RowBounds {
-    least: f64,
-    most: f64,
+    pub(crate) least: f64,
+    pub(crate) most: f64,
 }
 
 impl RowBounds {
-    fn between(least: f64, most: f64) -> Self {
+    pub(crate) fn between(least: f64, most: f64) -> Self {
         Self { least: least.max(1.0), most: most.max(least).max(1.0) }
     }
 
@@ -69,10 +65,10 @@ pub struct HotValues {
 /// What earlier attempts at a query have shown.
 #[derive(Clone, Debug, Default)]
 pub struct Feedback {
-    rows: HashMap<ResultId, RowBounds>,
+    pub(crate) rows: HashMap<ResultId, RowBounds>,
     pub(crate) hot_values: Vec<HotValues>,
     /// The joins whose broadcast has passed its cap. They are not capped again, since their size is now known.
-    passed_caps: Vec<JoinChoice>,
+    pub(crate) passed_caps: Vec<JoinChoice>,
     /// The choices that the search must repeat. It is empty unless a running plan is being costed.
     pub(crate) fixed_joins: Vec<JoinChoice>,
 }

@@ -13,8 +13,8 @@ use model::Site;
 use plan::physical::{Gang, HotKeys, Node, NodeId, NodeObservation, Operator, Routing, RuntimeFilterId};
 use plan::{BreakerKind, Flow};
 
-use super::{Feedback, Guess, HotValues, RowBounds};
 use crate::explain::describe;
+use crate::feedback::{Feedback, Guess, HotValues, RowBounds};
 use crate::place::hot_fraction;
 use crate::{Planned, cost};
 
