@@ -98,7 +98,8 @@ impl Checker {
                 self.require(may_apply, || {
                     format!("{txn} committed with a write set which its members would not apply")
                 });
-                let is_true = record.digests.iter().all(|&(of, digest)| of != segment || digest == primarys.digest());
+                let is_true =
+                    record.digests.iter().all(|&(of, digest)| of != segment || digest == primarys.digest(None));
                 self.require(is_true, || format!("{txn} committed with the digest of another write set"));
                 self.check_statements(segment, txn, &primarys.contents);
                 self.write_sets.insert((segment, txn), primarys);

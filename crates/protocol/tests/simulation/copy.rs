@@ -69,7 +69,7 @@ impl CommitStore for Store {
     }
 
     fn digest(&self, txn: TxnId) -> Option<WriteSetDigest> {
-        self.image.prepared.get(&txn).map(WriteSet::digest)
+        self.image.prepared.get(&txn).map(|writes| writes.digest(self.bug))
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
@@ -470,8 +470,11 @@ impl Process {
             Readiness::Ready => match self.write_set(context.bug, call).filter(|_| disk.files.contains(&call.txn)) {
                 Some(writes) => {
                     self.store.image.prepared.insert(call.txn, writes.clone());
-                    let preparation =
-                        Preparation::new(&self.replica, call.txn, call.wants_digest.then(|| writes.digest()));
+                    let preparation = Preparation::new(
+                        &self.replica,
+                        call.txn,
+                        call.wants_digest.then(|| writes.digest(context.bug)),
+                    );
                     let began = context.now;
                     self.preparing.push(Preparing {
                         leader,

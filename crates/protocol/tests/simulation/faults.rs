@@ -45,7 +45,7 @@ impl Chaos {
         let host = copy.1.host;
         let other = HostId(world.random.random_range(0..world.state.layout().host_count()));
         let folder = world.folders.get_mut(&copy)?;
-        match world.random.random_range(0..15) {
+        match world.random.random_range(0..16) {
             0 => folder.process = None,
             1 => {
                 folder.is_paused = true;
@@ -92,6 +92,10 @@ impl Chaos {
             13 => {
                 world.network.slow_hosts.insert(host);
                 return Some(Box::new(move |world| world.network.slow_hosts.retain(|slow| *slow != host)));
+            }
+            14 => {
+                world.network.starvation = Duration::from_millis(world.random.random_range(200..2000));
+                return Some(Box::new(|world| world.network.starvation = Duration::ZERO));
             }
             _ => world.elect(),
         }

@@ -1,8 +1,8 @@
 //! A seeded, deterministic simulation of the real protocol code: [`protocol::ClusterState`],
 //! [`protocol::FailureDetector`], [`protocol::Replica`] and [`protocol::Preparation`].
 //!
-//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause, slow down
-//! and are cut off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on
+//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause, slow down,
+//! starve and are cut off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on
 //! after they are deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each
 //! segment.
 //!

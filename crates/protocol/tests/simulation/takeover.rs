@@ -76,6 +76,11 @@ fn applying_an_earlier_primarys_write_set_is_caught() {
 }
 
 #[test]
+fn a_digest_that_does_not_tell_two_write_sets_apart_is_caught() {
+    assert_caught(Bug::LeaveBundlesOutOfTheDigest, "the digest of another write set");
+}
+
+#[test]
 fn keeping_an_earlier_primarys_write_set_is_caught() {
     assert_caught(Bug::KeepTheFirstWriteSet, "different write sets");
 }

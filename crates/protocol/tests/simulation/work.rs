@@ -6,6 +6,8 @@ use ledgerline_protocol::{Label, Reception, WorkPosition, WriteSetDigest};
 use model::Epoch;
 use roaring::RoaringBitmap;
 
+use crate::world::Bug;
+
 /// A finished statement, or else a bundle of earlier ones.
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Change {
@@ -35,8 +37,10 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    pub fn digest(&self) -> WriteSetDigest {
-        WriteSetDigest(BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.contents))
+    pub fn digest(&self, bug: Option<Bug>) -> WriteSetDigest {
+        let is_hashed = |change: &&Change| change.statement.is_some() || bug != Some(Bug::LeaveBundlesOutOfTheDigest);
+        let hashed: Vec<_> = self.contents.iter().filter(is_hashed).collect();
+        WriteSetDigest(BuildHasherDefault::<DefaultHasher>::default().hash_one(hashed))
     }
 }
 

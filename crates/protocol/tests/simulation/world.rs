@@ -34,6 +34,7 @@ pub enum Bug {
     EndStatementBeforeTheMirror,
     KeepTheFirstWriteSet,
     KeepTheOldLabel,
+    LeaveBundlesOutOfTheDigest,
     MixTwoPrimaries,
     OverlookLostStatements,
 }
