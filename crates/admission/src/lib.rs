@@ -24,6 +24,8 @@
 //! A *probe* is a query that runs beside a slow one, in the hope of shortening it. It only takes memory that is free when
 //! nobody else can start. It has no place in the order of arrival or in a class, so no query waits for its turn behind one.
 
+mod format;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -145,8 +145,8 @@ async fn shrink_after_leading(coordinator: Arc<Coordinator>) {
         tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
         match coordinator.leadership() {
             Leadership::Here(_) => has_led = true,
-            Leadership::Elsewhere(_) if std::mem::take(&mut has_led) => {
-                // Its sessions and queries are ending meanwhile.
+            Leadership::Elsewhere(..) if std::mem::take(&mut has_led) => {
+                // The sessions that were forwarded to it are ending meanwhile.
                 tokio::time::sleep(SHRINK_AFTER).await;
                 on_every_thread(memory::flush_thread_cache).await;
                 memory::give_back_freed_pages();

@@ -8,6 +8,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ struct State {
     clients: HashMap<u64, Client>,
     last_id: u64,
     is_paused: bool,
+    /// The end of a pause that the leader has asked of this standby. It needs one, since that leader may fail.
+    paused_until: Option<Instant>,
 }
 
 struct Client {
@@ -57,6 +60,12 @@ impl Clients {
     /// When the oldest transaction that is open began.
     pub fn busy_since(&self) -> Option<Instant> {
         self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
+    }
+
+    /// Pauses the clients for so long from now, whatever was asked before.
+    pub fn pause_for(&self, duration: Duration) {
+        self.state.lock().paused_until = Instant::now().checked_add(duration);
+        self.pause_ended.notify_waiters();
     }
 
     pub fn pause(&self) -> Pause<'_> {
@@ -96,20 +105,25 @@ impl ClientLease {
     pub async fn become_busy(&mut self) -> Result<()> {
         while !self.is_busy {
             let pause_ended = self.clients.pause_ended.notified();
-            {
+            let paused_until = {
                 let mut state = self.clients.state.lock();
+                let paused_until = state.paused_until.filter(|until| *until > Instant::now());
                 if self.dismissal.is_cancelled() {
                     return Err(dismissed());
                 }
-                if !state.is_paused {
+                if !state.is_paused && paused_until.is_none() {
                     let client = state.clients.get_mut(&self.id).expect("a client is registered while its lease lasts");
                     let earlier = client.busy_since.replace(Instant::now());
                     assert!(earlier.is_none(), "a drain must not take an idle client for a busy one");
                     self.is_busy = true;
                     break;
                 }
+                paused_until
+            };
+            match paused_until {
+                Some(until) => drop(tokio::time::timeout_at(until, pause_ended).await),
+                None => pause_ended.await,
             }
-            pause_ended.await;
         }
         Ok(())
     }

@@ -3,21 +3,22 @@
 //! The log names the host that is draining, so a drain outlasts both the command that began it and a change of leader.
 //! [`protocol::FailureDetector`] moves the segments' roles. This module moves the clients and the leadership:
 //!
-//! - Sessions that come through a standby on that host end between transactions, and new ones are refused.
-//! - Sessions cannot move to another leader, so a leader on that host needs a moment at which none is in a transaction.
-//!   It pauses new transactions while the open ones finish, hands over, and then ends every session. A pause that
-//!   runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
+//! - The sessions of a standby on that host end between transactions, and new ones are refused.
+//! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
+//!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
+//!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
-use protocol::Command;
-use tokio::time::{Instant, sleep};
+use protocol::{ClusterState, Command};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Coordinator, Leader};
 
@@ -27,6 +28,10 @@ const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long the leader waits for a standby. One that is silent has no clients that a drain could spare anything.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a standby pauses its clients unless it is asked again.
+const STANDBY_PAUSE: Duration = Duration::from_secs(5);
 
 /// Begins to drain a host, unless it is draining already.
 pub struct Drain {
@@ -53,7 +58,67 @@ impl Call for Undrain {
     const LANE: Lane = Lane::Control;
 }
 
+/// Has a standby keep its idle clients from starting a transaction, or let them again.
+pub(crate) struct PauseClients {
+    pub is_paused: bool,
+}
+
+impl Call for PauseClients {
+    /// For how long its oldest transaction has been open, if it has any.
+    type Reply = Option<Duration>;
+    const NAME: &'static str = "pause_clients";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Asks the standby on the draining host how many clients it still has.
+pub(crate) struct CountClients;
+
+impl Call for CountClients {
+    type Reply = usize;
+    const NAME: &'static str = "count_clients";
+    const LANE: Lane = Lane::Control;
+}
+
+pub(crate) fn is_on_draining_host(state: &ClusterState, coordinator: CoordinatorId) -> bool {
+    state.draining().is_some_and(|host| host == state.layout().coordinator_host(coordinator))
+}
+
+impl Coordinator {
+    /// Returns how many remain.
+    fn dismiss_clients(&self) -> usize {
+        let turned_away: Vec<_> =
+            self.config().coordinator_ids().filter(|id| self.turns_away_clients_of(*id)).collect();
+        self.clients.dismiss(|entry| turned_away.contains(&entry))
+    }
+
+    pub(crate) async fn dismiss_drained_clients(&self) -> Infallible {
+        let log = self.local_log().await;
+        loop {
+            log.wait_for(ClusterState::draining).await;
+            self.dismiss_clients();
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Until this coordinator has applied the drain it may let in more clients, so it waits for that first.
+    async fn count_clients(&self) -> usize {
+        let knows_of_drain = async { self.local_log().await.wait_for(ClusterState::draining).await };
+        let _or_its_log_is_stuck = timeout(STANDBY_PATIENCE / 2, knows_of_drain).await;
+        self.dismiss_clients()
+    }
+}
+
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let clients = coordinator.clients.clone();
+    network.handle(move |PauseClients { is_paused }| {
+        clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
+        std::future::ready(Ok(clients.busy_since().map(|since| since.elapsed())))
+    });
+    let asked = coordinator.clone();
+    network.handle(move |CountClients| {
+        let coordinator = asked.clone();
+        async move { Ok(coordinator.count_clients().await) }
+    });
     let asked = coordinator.clone();
     network.handle(move |Drain { config_digest, host }| {
         let coordinator = asked.clone();
@@ -109,7 +174,7 @@ impl Leader {
         }
         if self.is_on_draining_host(peers.me) {
             obstacles.push("its coordinator leads, and needs a moment at which no transaction is open".into());
-        } else if self.dismiss_forwarded_clients() > 0 {
+        } else if self.count_clients_of_draining_standby().await > 0 {
             obstacles.push("clients of its coordinator are still in transactions".into());
         }
         // A coordinator that restarts must hear from both of the others, and meanwhile they are the majority.
@@ -125,17 +190,24 @@ impl Leader {
     }
 
     pub(crate) fn is_on_draining_host(&self, coordinator: CoordinatorId) -> bool {
-        self.applied().state.draining() == Some(self.layout().coordinator_host(coordinator))
+        is_on_draining_host(&self.applied().state, coordinator)
     }
 
-    /// Whether clients that connect to this coordinator should go to another. The leader has to take them all anyway.
-    pub(crate) fn turns_away_clients_of(&self, entry: CoordinatorId) -> bool {
-        entry != self.log.peers.me && self.is_on_draining_host(entry)
+    /// Counts the sessions that run on that standby, and those that it forwards here.
+    async fn count_clients_of_draining_standby(&self) -> usize {
+        let peers = &self.log.peers;
+        let Some(standby) = peers.others().find(|standby| self.is_on_draining_host(*standby)) else { return 0 };
+        let forwarded = self.clients.dismiss(|entry| entry == standby);
+        forwarded + peers.call(standby, &CountClients, STANDBY_PATIENCE).await.unwrap_or(0)
     }
 
-    /// Returns how many remain.
-    fn dismiss_forwarded_clients(&self) -> usize {
-        self.clients.dismiss(|entry| self.turns_away_clients_of(entry))
+    /// Pauses the standbys' clients or lets them go on. Returns the age of the oldest transaction on any coordinator.
+    async fn oldest_transaction(&self, pauses_standbys: bool) -> Option<Duration> {
+        let peers = &self.log.peers;
+        let pause = PauseClients { is_paused: pauses_standbys };
+        let answers = join_all(peers.others().map(|standby| peers.call(standby, &pause, STANDBY_PATIENCE))).await;
+        let own = self.clients.busy_since().map(|since| since.elapsed());
+        answers.into_iter().flatten().fold(own, Ord::max)
     }
 
     pub(crate) async fn drain_coordinators(&self) -> Infallible {
@@ -148,23 +220,21 @@ impl Leader {
                 continue;
             }
             due_since = None;
-            if self.applied().state.draining().is_some() {
-                self.dismiss_forwarded_clients();
-            }
         }
     }
 
     async fn try_quiet_handover(&self, pause_limit: Duration) {
         // A transaction that has already lasted as long as the pause could is unlikely to end within it.
-        if self.clients.busy_since().is_some_and(|oldest| oldest.elapsed() > pause_limit) {
+        if self.oldest_transaction(false).await > Some(pause_limit) {
             return;
         }
         let Some(successor) = self.fit_standby().await else { return };
         let began = Instant::now();
         let mut pause = self.clients.pause();
-        while self.clients.busy_since().is_some() {
+        while self.oldest_transaction(true).await.is_some() {
             if began.elapsed() > pause_limit || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
+                self.oldest_transaction(false).await;
                 // The transactions that were held back get their turn before the next attempt.
                 sleep(began.elapsed()).await;
                 return;

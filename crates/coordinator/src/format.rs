@@ -1,23 +1,28 @@
 //! The formats of the history in a snapshot, the roster's file, and the calls that a coordinator answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use imbl::Vector;
+use model::call::Address;
+use model::catalog::CatalogChange;
 use model::config::ConfigDigest;
-use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
-use protocol::{ClusterLayout, Heartbeat, Place, Watermark, WitnessUpdate};
+use model::{CoordinatorId, Epoch, HostId, LockMode, ObjectId, SegmentId, Slot, SqlError, StorageId, Term};
+use protocol::{ClusterLayout, Heartbeat, Place, RouteTarget, Watermark, WitnessUpdate};
+use roaring::RoaringBitmap;
 
 use crate::cluster_status::Assignment;
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
-use crate::drain::{Drain, Undrain};
+use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
-use crate::raft::{Fence, IsCoordinatorStarved};
+use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::ShareContinuity;
 use crate::witness_file::AskWitness;
+use crate::{Changes, HeldLocks, ReadPreference, Route};
 use model::version::FormatVersion;
 
 model::formats! {
@@ -85,6 +90,19 @@ model::formats! {
     struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
+    #[since(V2)] call PauseClients { 0 => is_paused: bool }
+    #[since(V2)] call CountClients {}
+    struct Attestation { 0 => term: Term, 1 => fence: Fence }
+    newtype HeldLocks(BTreeMap<ObjectId, LockMode>)
+    enum ReadPreference { 0 => Primary, 1 => LessBusy, 2 => Mirror }
+    struct Route { 0 => address: Address, 1 => host: HostId, 2 => epoch: Epoch, 3 => term: Term, 4 => target: RouteTarget; lease }
+
+    struct Changes {
+        0 => writes: BTreeMap<SegmentId, RoaringBitmap>,
+        1 => storages: Vec<StorageId>,
+        2 => catalog: Vec<CatalogChange>,
+    }
+
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
     #[since(V2)] call GetLayout {}
     #[since(V2)] call IsCoordinatorStarved { 0 => coordinator: CoordinatorId }

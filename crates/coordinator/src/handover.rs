@@ -112,7 +112,7 @@ impl Leader {
         let peers = &self.log.peers;
         loop {
             sleep(LOOK_EVERY).await;
-            if self.heartbeats.is_degraded(self.layout().coordinator_host(peers.me))
+            if self.is_degraded(peers.me)
                 && handovers.penalty.lock().is_over(handovers.started.elapsed())
                 && let Some(successor) = self.fit_standby().await
             {
@@ -127,7 +127,7 @@ impl Leader {
     pub(crate) async fn fit_standby(&self) -> Option<CoordinatorId> {
         let peers = &self.log.peers;
         for standby in peers.others() {
-            if !self.heartbeats.is_degraded(self.layout().coordinator_host(standby))
+            if !self.is_degraded(standby)
                 && !self.is_on_draining_host(standby)
                 && let Some(outage) = self.outage_under(standby).await
                 && outage.unreadable <= self.outage().unreadable

@@ -267,12 +267,7 @@ impl Leader {
                 continue;
             }
             let applied = self.applied();
-            let oldest_snapshot = self.pins.oldest();
-            // A later leader knows nothing of this term's snapshots.
-            debug_assert!(
-                applied.term != self.term() || oldest_snapshot.is_none_or(|oldest| applied.state.horizon() <= oldest),
-                "the horizon must not pass a live snapshot"
-            );
+            let oldest_snapshot = Some(self.oldest_snapshot());
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
             let routes = self.routes_in_use.targets();

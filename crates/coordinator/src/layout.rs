@@ -74,7 +74,7 @@ impl Leader {
         tracing::info!("proposing {change:?}");
         let before = self.applied();
         match self.log.propose(self.term(), vec![Command::ChangeLayout(change)]).await.as_deref() {
-            Some([Ok(_)]) if self.have_witnessed_layout(&before.state).await => Ok(()),
+            Some([Ok(_)]) if self.have_witnessed_all(&before.state).await => Ok(()),
             Some([Ok(_)]) => Err(SqlError::new(
                 SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
                 "the layout has changed, but too few hosts recorded that before a failover or a time-out",

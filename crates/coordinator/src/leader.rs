@@ -1,6 +1,6 @@
 //! One term of leadership: what the leader keeps in memory, and the tasks that run while it lasts.
 //!
-//! Invariant: nothing here outlives the term. Locks, pins and open transactions start empty with each leader, which is
+//! Invariant: nothing here but the pins outlives the term. Locks and open transactions start empty with each leader, which is
 //! safe because the log voids a commit from another term, and the copies refuse that term's statements.
 
 use std::collections::BTreeSet;
@@ -19,14 +19,14 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::History;
+use crate::LocalLog;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
 use crate::locks::LockManager;
-use crate::raft::{Applied, ReplicatedLog, Verdict};
+use crate::raft::{Applied, Attestation, ReplicatedLog, Verdict};
 use crate::routes::RoutesInUse;
-use crate::snapshot::Pins;
+use crate::snapshot::{Pins, StandbyPins};
 use crate::transaction::OpenSet;
 use crate::vouching::{Continuity, Vouching};
 
@@ -48,6 +48,7 @@ pub struct Leader {
     pub(crate) heartbeats: HeartbeatDriver,
     pub(crate) vouching: Vouching,
     pub(crate) pins: Pins,
+    pub(crate) standby_pins: StandbyPins,
     pub(crate) routes_in_use: RoutesInUse,
     /// The connected clients. The coordinator owns this registry, because a session can outlast a term.
     pub(crate) clients: Arc<Clients>,
@@ -74,7 +75,7 @@ impl Leader {
     /// Leads until the term is known to be over, or this is dropped. `announce` hears of each change in whether a
     /// majority is answering.
     pub(crate) async fn serve_term(
-        log: ReplicatedLog,
+        LocalLog { log, pins }: LocalLog,
         term: Term,
         handovers: &Handovers,
         clients: Arc<Clients>,
@@ -99,11 +100,12 @@ impl Leader {
         let vouching = Vouching::new(&log.applied.borrow().state, continuity);
         let leader = Arc::new(Leader {
             term,
+            standby_pins: StandbyPins::unknown(&log),
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),
             vouching,
-            pins: Pins::default(),
+            pins,
             routes_in_use: RoutesInUse::default(),
             clients,
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
@@ -175,8 +177,18 @@ impl Leader {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
     }
 
-    pub fn history(&self) -> History {
-        self.applied().history.clone()
+    /// Whether it has a majority, and a log that is not known to have lost commits.
+    pub fn is_serving(&self) -> bool {
+        *self.has_majority.borrow() && !self.vouching.is_alarmed()
+    }
+
+    pub fn is_degraded(&self, coordinator: CoordinatorId) -> bool {
+        self.heartbeats.is_degraded(self.layout().coordinator_host(coordinator))
+    }
+
+    /// Returns the coordinator that made the attestation, unless that is a process which has been replaced.
+    pub fn check_attestation(&self, attestation: Attestation) -> model::Result<CoordinatorId> {
+        self.log.peers.check_fence(Some(attestation.fence)).map(|()| attestation.coordinator())
     }
 
     pub(crate) fn applied(&self) -> Arc<Applied> {

@@ -7,9 +7,9 @@ use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use interconnect::{Credentials, Network};
-use model::call::Address;
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CoordinatorId, SqlError, SqlState, Term};
@@ -18,23 +18,25 @@ use tokio::sync::{SetOnce, watch};
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
+use crate::snapshot::Pins;
 use crate::vouching::Continuity;
-use crate::{ClientLease, Leader, cluster_status, drain, handover, layout, version};
+use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, layout, version};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
     peers: Arc<Peers>,
     leadership: watch::Sender<Leadership>,
     handovers: Handovers,
-    clients: Arc<Clients>,
+    pub(crate) clients: Arc<Clients>,
+    /// Set once this coordinator has joined the others.
+    log: SetOnce<LocalLog>,
     failure: SetOnce<String>,
 }
 
 #[derive(Clone)]
 pub enum Leadership {
     Here(Arc<Leader>),
-    /// The address at which the leader serves SQL.
-    Elsewhere(Address),
+    Elsewhere(CoordinatorId, Term),
     /// An election is under way, or there is no majority.
     Unknown,
 }
@@ -56,8 +58,9 @@ impl Coordinator {
         let leadership = watch::Sender::new(Leadership::Unknown);
         let handovers = Handovers::new();
         let failure = SetOnce::new();
-        let coordinator =
-            Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients: Arc::default(), failure });
+        let clients = Arc::default();
+        let log = SetOnce::new();
+        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, log, failure });
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
         layout::serve(&peers.network, &coordinator);
@@ -92,6 +95,11 @@ impl Coordinator {
         self.peers.directory.current()
     }
 
+    /// Waits until this coordinator has joined the others.
+    pub async fn local_log(&self) -> &LocalLog {
+        self.log.wait().await
+    }
+
     pub fn leadership(&self) -> Leadership {
         self.leadership.borrow().clone()
     }
@@ -108,13 +116,18 @@ impl Coordinator {
         let entry = standby.unwrap_or(self.id());
         // Registering comes first, so that either a drain finds this client or this client finds the drain.
         let lease = self.clients.register(entry);
-        match self.leadership() {
-            Leadership::Here(leader) if leader.turns_away_clients_of(entry) => {
-                Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this coordinator is being drained")
-                    .hint("Connect to another of the cluster's three."))
-            }
-            _ => Ok(lease),
+        if self.turns_away_clients_of(entry) {
+            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this coordinator is being drained")
+                .hint("Connect to another of the cluster's three."));
         }
+        Ok(lease)
+    }
+
+    /// Whether clients that connect to `entry` should go to another. A leader keeps its own until it has handed over.
+    pub(crate) fn turns_away_clients_of(&self, entry: CoordinatorId) -> bool {
+        let is_draining = |log: &LocalLog| log.read(|state| drain::is_on_draining_host(state, entry));
+        let is_leader = entry == self.id() && matches!(self.leadership(), Leadership::Here(_));
+        !is_leader && self.log.get().is_some_and(is_draining)
     }
 
     /// Waits until this coordinator leads.
@@ -132,7 +145,10 @@ impl Coordinator {
         let log = joining.join().await?;
         tracing::info!("joined the other coordinators");
         tokio::spawn(cluster_status::keep_roster_on_disk(log.clone(), dir.clone()));
+        let local_log = LocalLog { log: log.clone(), pins: Pins::default() };
+        self.log.set(local_log).map_err(|_| io::Error::other("a coordinator joined twice"))?;
         tokio::select! {
+            never = self.dismiss_drained_clients() => match never {},
             failure = self.follow_elections(&log) => failure,
             failure = log.keep_scrubbing(&dir) => failure,
         }
@@ -147,6 +163,7 @@ impl Coordinator {
                 never = self.act_on(log, &continuity, elected) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
+            self.clients.pause_for(Duration::ZERO);
         }
     }
 
@@ -162,7 +179,7 @@ impl Coordinator {
             if winner == self.peers.me {
                 self.lead(log, continuity, term).await;
             } else {
-                self.leadership.send_replace(Leadership::Elsewhere(self.config().sql_address(winner)));
+                self.leadership.send_replace(Leadership::Elsewhere(winner, term));
             }
         }
         std::future::pending().await
@@ -180,8 +197,8 @@ impl Coordinator {
                 Leadership::Unknown
             });
         };
-        Leader::serve_term(log.clone(), term, &self.handovers, self.clients.clone(), continuity.clone(), announce)
-            .await;
+        let log = self.local_log().await.clone();
+        Leader::serve_term(log, term, &self.handovers, self.clients.clone(), continuity.clone(), announce).await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

@@ -1,7 +1,7 @@
 //! The replicated log, commits, locks and failure handling.
 //!
 //! Three coordinators keep one Raft log (`raft`), whose entries drive [`protocol::ClusterState`]. The one that wins
-//! an election becomes a [`Leader`] for that term, and only it does anything else:
+//! an election becomes a [`Leader`] for that term, and only it decides anything:
 //!
 //! | Module | Job |
 //! |---|---|
@@ -17,6 +17,8 @@
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
+//!
+//! A standby reads its own copy of the state through `local_log`, and runs sessions too (see the `leader` crate).
 //!
 //! `raft` lies beneath all of these but `history`, and imports none of the others.
 //!
@@ -34,6 +36,7 @@ mod history;
 mod layout;
 mod leader;
 mod leadership;
+mod local_log;
 mod locks;
 mod raft;
 mod roster_file;
@@ -53,12 +56,13 @@ pub use history::{Change, Event, Fate, History};
 pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
+pub use local_log::LocalLog;
 pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
-pub use raft::{DeclareLost, IsCoordinatorStarved, last_scrub};
+pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
 pub use routes::{ReadPreference, Route};
-pub use snapshot::Snapshot;
-pub use transaction::{Changes, Transaction};
+pub use snapshot::{ABSENCE_GRACE, Snapshot};
+pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use witness_file::serve_as_witness;

@@ -7,19 +7,24 @@
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
 //! the queue. Any other costs the newest waiter its transaction.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
-#[derive(Default)]
-pub struct HeldLocks(HashMap<ObjectId, LockMode>);
+#[derive(Clone, Default)]
+pub struct HeldLocks(pub(crate) BTreeMap<ObjectId, LockMode>);
 
 impl HeldLocks {
     pub fn bytes(&self) -> usize {
-        self.0.capacity() * size_of::<(ObjectId, LockMode)>()
+        2 * self.0.len() * size_of::<(ObjectId, LockMode)>()
+    }
+
+    pub fn add(&mut self, object: ObjectId, mode: LockMode) {
+        let held = self.0.entry(object).or_insert(mode);
+        *held = mode.max(*held);
     }
 
     /// The tables whose rows the holder may update or delete.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::call::Address;
-use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, TxnId};
+use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{Place, RouteTarget};
 use tokio::time::Instant;
@@ -38,8 +38,10 @@ pub struct Route {
     pub host: HostId,
     /// For a primary, the epoch since which it has been one. For a mirror, an epoch in which it was one.
     pub epoch: Epoch,
+    /// The term of the leader that made it.
+    pub term: Term,
     pub(crate) target: RouteTarget,
-    lease: Arc<()>,
+    pub(crate) lease: Arc<()>,
 }
 
 impl Route {
@@ -118,27 +120,9 @@ impl Leader {
         self.serve_until(|state| !state.membership(segment).still_has(route.target)).await;
     }
 
-    /// Like [`Leader::route_lost`], for many routes at once. Returns the segment whose route was lost, or `None` if
-    /// instead this leader was deposed, lost its majority or found that its log has lost commits.
-    pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
-        let lost_in = |state: &protocol::ClusterState| {
-            let mut routes = segments.iter().zip(routes);
-            routes.find(|(segment, route)| !state.membership(**segment).still_has(route.target)).map(|(it, _)| *it)
-        };
-        self.serve_until(|state| lost_in(state).is_some()).await;
-        lost_in(&self.applied().state)
-    }
-
-    /// Returns when the host of one of these routes comes under suspicion, which is before it is given up, if it ever is.
-    /// Work that can be done again elsewhere, and has little to lose, need not wait for the failover.
-    pub async fn any_route_suspected(&self, routes: &[Route]) {
-        let mut suspects = self.heartbeats.suspects.subscribe();
-        // A route that was suspect from the start was the only one there was.
-        let already = suspects.borrow().clone();
-        let is_newly_among =
-            |suspects: &BTreeSet<_>| routes.iter().any(|it| suspects.contains(&it.host) && !already.contains(&it.host));
-        // The sender lives as long as this leader does.
-        let _ = suspects.wait_for(|suspects| !suspects.is_empty() && is_newly_among(suspects)).await;
+    /// The hosts that are under suspicion, which comes before they are given up, if they ever are.
+    pub fn suspects(&self) -> Vec<HostId> {
+        self.heartbeats.suspects.borrow().iter().copied().collect()
     }
 
     fn is_suspect(&self, route: &Route) -> bool {
@@ -189,6 +173,7 @@ impl Leader {
                 address: self.address_of(primary.place),
                 host: primary.place.host,
                 epoch: membership.tenure,
+                term: self.term(),
                 target,
                 lease,
             })),
@@ -206,7 +191,8 @@ impl Leader {
         let lease = leases.entry((segment, target)).or_default().clone();
         drop(leases);
         let epoch = applied.state.membership(segment).epoch;
-        Some(Route { address: self.address_of(mirror.place), host: mirror.place.host, epoch, target, lease })
+        let address = self.address_of(mirror.place);
+        Some(Route { address, host: mirror.place.host, epoch, term: self.term(), target, lease })
     }
 }
 

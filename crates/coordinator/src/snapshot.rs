@@ -1,26 +1,59 @@
 //! A statement's view of the warehouse, and the pins that keep what it can see from being reclaimed.
 //!
-//! Invariant: the horizon never passes a live snapshot. A snapshot is read and pinned under one lock, and the horizon
-//! is proposed from a state that was read before that lock was taken.
+//! Every coordinator takes its snapshots from its own copy of the log, and pins them in its own memory. The leader only
+//! says how recent a snapshot must be. Each standby keeps telling the leader the oldest snapshot that it has or could yet
+//! take, as PostgreSQL's `hot_standby_feedback` does. So a snapshot costs the leader no state, and outlasts it.
+//!
+//! Invariant: the horizon never passes a live snapshot, unless its coordinator has been silent for [`ABSENCE_GRACE`].
+//! The copies then refuse that snapshot. A snapshot is read and pinned under one lock, and the horizon is proposed from
+//! a state that was read before that lock was taken.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::catalog::Catalog;
-use model::{CommitNumber, OwnWrites, Result, SegmentId, SegmentStamp, Term};
+use model::version::FormatVersion;
+use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp};
 use parking_lot::Mutex;
 use protocol::RouteTarget;
+use tokio::time::Instant;
 
-use crate::raft::Applied;
+use crate::raft::{Applied, Attestation, ReplicatedLog};
 use crate::{Leader, Route};
 
-/// How many snapshots there are of each commit.
+/// How long a leader keeps the snapshots and the temporary tables of a coordinator from which it does not hear.
+pub const ABSENCE_GRACE: Duration = Duration::from_secs(30);
+
+/// How many snapshots this process has of each commit.
 #[derive(Clone, Default)]
-pub struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>);
+pub(crate) struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>);
 
 impl Pins {
-    pub fn oldest(&self) -> Option<CommitNumber> {
-        self.0.lock().keys().next().copied()
+    /// Pins all that `log` has applied.
+    pub fn pin(&self, log: &ReplicatedLog) -> Snapshot {
+        let mut pins = self.0.lock();
+        let applied = log.applied.borrow().clone();
+        *pins.entry(applied.state.commit()).or_default() += 1;
+        Snapshot(Arc::new(Pinned { applied, pins: self.clone() }))
+    }
+
+    /// No snapshot is older than this, and none will be.
+    pub fn oldest(&self, log: &ReplicatedLog) -> CommitNumber {
+        let pins = self.0.lock();
+        pins.keys().next().copied().unwrap_or_else(|| log.applied.borrow().state.commit())
+    }
+}
+
+/// The oldest snapshot of each standby, and when the leader heard of it.
+pub(crate) struct StandbyPins(Mutex<BTreeMap<CoordinatorId, (CommitNumber, Instant)>>);
+
+impl StandbyPins {
+    /// Until a standby has spoken, it may have any snapshot that has not been reclaimed yet.
+    pub fn unknown(log: &ReplicatedLog) -> StandbyPins {
+        let state = &log.applied.borrow().state;
+        let with_sessions = log.peers.others().filter(|_| state.version() >= FormatVersion::V2);
+        StandbyPins(Mutex::new(with_sessions.map(|standby| (standby, (state.horizon(), Instant::now()))).collect()))
     }
 }
 
@@ -29,7 +62,6 @@ impl Pins {
 pub struct Snapshot(Arc<Pinned>);
 
 struct Pinned {
-    term: Term,
     applied: Arc<Applied>,
     pins: Pins,
 }
@@ -48,10 +80,35 @@ impl Leader {
     /// Confirms with a majority that it still leads, then pins every commit acknowledged before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
         self.require_current_log().await?;
-        let mut pins = self.pins.0.lock();
-        let applied = self.applied();
-        *pins.entry(applied.state.commit()).or_default() += 1;
-        Ok(Snapshot(Arc::new(Pinned { term: self.term(), applied, pins: self.pins.clone() })))
+        Ok(self.pins.pin(&self.log))
+    }
+
+    /// Returns a commit that is no earlier than any that was acknowledged before `attestation` was made.
+    ///
+    /// A standby that attests to this term makes a majority with the leader, so nobody else need be asked.
+    pub async fn latest_commit(&self, attestation: Attestation) -> Result<CommitNumber> {
+        let is_confirmed = self.log.is_confirmed_by(self.term(), attestation);
+        if !is_confirmed || !self.vouching.is_vouched_for() || self.has_met_unknown_commit() {
+            self.require_current_log().await?;
+        }
+        Ok(self.applied().state.commit())
+    }
+
+    /// Holds the horizon at the oldest snapshot that a standby has or could take. `None` lets it go.
+    pub fn note_oldest_snapshot(&self, standby: CoordinatorId, oldest: Option<CommitNumber>) {
+        let mut pins = self.standby_pins.0.lock();
+        match oldest {
+            Some(oldest) => pins.insert(standby, (oldest, Instant::now())),
+            None => pins.remove(&standby),
+        };
+    }
+
+    /// The oldest snapshot on any coordinator.
+    pub(crate) fn oldest_snapshot(&self) -> CommitNumber {
+        let own = self.pins.oldest(&self.log);
+        let standbys = self.standby_pins.0.lock();
+        let recent = standbys.values().filter(|(_, heard_at)| heard_at.elapsed() < ABSENCE_GRACE);
+        recent.map(|(oldest, _)| *oldest).fold(own, Ord::min)
     }
 }
 
@@ -64,8 +121,9 @@ impl Snapshot {
         self.0.applied.state.catalog()
     }
 
+    /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.
     pub fn stamp(&self, segment: SegmentId, route: &Route, own: Option<OwnWrites>) -> SegmentStamp {
-        let stamp = self.0.applied.state.stamp(segment, self.0.term, route.epoch, own);
+        let stamp = self.0.applied.state.stamp(segment, route.term, route.epoch, own);
         let RouteTarget::Mirror(mirror) = route.target else { return stamp };
         assert!(stamp.own.is_none(), "a transaction's own writes are only on the primaries");
         SegmentStamp { mirror: Some(mirror.incarnation.0), ..stamp }

@@ -89,6 +89,17 @@ impl Leader {
         let has_begun = txn < TxnId { term: open.term, sequence: open.next };
         has_begun.then(|| self.applied().state.status(txn, &open))
     }
+
+    /// Like [`Leader::status`], for a coordinator that is to tell its client. It says `Committed` only once an older log
+    /// would be noticed, which takes a commit of this term.
+    pub async fn resolve(self: &Arc<Self>, txn: TxnId) -> Result<TxnStatus> {
+        self.require_current_log().await?;
+        let status = self.status(txn).unwrap_or(TxnStatus::Forgotten);
+        if status == TxnStatus::Committed && !self.have_witnessed_all(&self.applied().state).await {
+            return Err(outcome_unknown(txn));
+        }
+        Ok(status)
+    }
 }
 
 /// A transaction that may write. Dropping it aborts it, frees its locks and, soon, its files.
@@ -275,7 +286,7 @@ impl Drop for Transaction {
     }
 }
 
-fn outcome_unknown(txn: TxnId) -> SqlError {
+pub fn outcome_unknown(txn: TxnId) -> SqlError {
     in_doubt(txn, "the coordinator failed over during COMMIT")
 }
 

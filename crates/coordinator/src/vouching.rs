@@ -109,6 +109,10 @@ impl Vouching {
         let _sender_is_here = self.witnesses.subscribe().wait_for(Witnesses::is_vouched_for).await.is_ok();
     }
 
+    pub fn is_alarmed(&self) -> bool {
+        *self.alarm.borrow()
+    }
+
     /// Returns when the log is proven to have lost commits.
     pub async fn alarm(&self) {
         let _sender_is_here = self.alarm.subscribe().wait_for(|is_raised| *is_raised).await.is_ok();
@@ -122,7 +126,7 @@ impl Vouching {
     }
 
     fn verdict(&self) -> Option<bool> {
-        if *self.alarm.borrow() { Some(false) } else { self.is_vouched_for().then_some(true) }
+        if self.is_alarmed() { Some(false) } else { self.is_vouched_for().then_some(true) }
     }
 }
 
@@ -215,7 +219,7 @@ impl Leader {
 
     /// Makes an empty commit, and returns whether a log that lacks it would be noticed. Such a log may ask the hosts of
     /// the layout `before`, so half of those must hold it too.
-    pub(crate) async fn have_witnessed_layout(self: &Arc<Self>, before: &ClusterState) -> bool {
+    pub(crate) async fn have_witnessed_all(self: &Arc<Self>, before: &ClusterState) -> bool {
         let transaction = self.begin();
         let txn = transaction.id();
         let Ok(applied) = transaction.commit(Changes::default()).await else { return false };

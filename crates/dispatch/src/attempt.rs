@@ -8,11 +8,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Ticket};
+use admission::Demand;
 use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
-use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use leader::{ReadPreference, Route};
+use leader::{Admitted, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Plan};
@@ -106,11 +105,8 @@ impl Attempt<'_> {
         let need = self.memory_need(&sent_plan, sent_memory.size());
 
         self.record.queue(&planned, segments.len());
-        // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
-        self.find_routes(&segments, std::iter::repeat(false)).await?;
-        let work = Duration::from_nanos((planned.plan.cost / segments.len().max(1) as f64) as u64);
-        let _ticket = self.admit(work, need, segments.len()).await?;
-        let routes = self.find_routes(&segments, self.choose_mirrors(&segments, work)).await?;
+        let admitted = self.admit(&planned, need, &segments).await?;
+        let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
         let query = self.record.start();
@@ -156,40 +152,17 @@ impl Attempt<'_> {
         need
     }
 
-    /// Returns, for each segment, whether its mirror is preferred.
-    fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
-        match self.read_preference {
-            ReadPreference::LessBusy if !segments.is_empty() => self.view.leader.choose_mirrors(segments, work),
-            preference => vec![preference == ReadPreference::Mirror; segments.len()],
-        }
-    }
-
-    async fn find_routes(
-        &self,
-        segments: &[SegmentId],
-        prefers_mirror: impl IntoIterator<Item = bool>,
-    ) -> Result<Vec<Route>> {
-        let find = async |segment, prefers_mirror| match self.read_preference {
-            ReadPreference::Primary => self.view.route(segment).await,
-            _ => self.view.leader.read_route(segment, prefers_mirror).await,
-        };
-        let routes: Vec<_> = std::iter::zip(segments, prefers_mirror).map(|(it, mirror)| find(*it, mirror)).collect();
-        try_join_all(routes).await
-    }
-
-    /// A query that runs only on the coordinator needs no ticket.
-    async fn admit(&self, work: Duration, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
-        if segments == 0 {
+    /// A query that runs only on the coordinator need not be admitted.
+    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: &[SegmentId]) -> Result<Option<Admitted>> {
+        if segments.is_empty() {
             return Ok(None);
         }
-        let demand = Demand {
-            memory,
-            work,
-            is_load: self.is_load,
-            blocks_others: self.view.blocks_others(),
-            is_probe: self.is_probe,
-        };
-        self.view.leader.admit(demand).await.map(Some)
+        let work = Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64);
+        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: false, is_probe: self.is_probe };
+        let ReadView { leader, snapshot, txn, .. } = self.view;
+        let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
+        leader.check_is_kept(snapshot)?;
+        Ok(Some(admitted))
     }
 
     fn job(
@@ -313,7 +286,7 @@ impl Attempt<'_> {
                 segment = &mut lost => if !have_all_reported || !self.delivery.has_begun() {
                     return Err(match segment {
                         Some(segment) => participants.loss_of(segment),
-                        None => SqlError::interrupted("another coordinator took over"),
+                        None => SqlError::interrupted("the leading coordinator was lost"),
                     });
                 },
             }

@@ -45,10 +45,7 @@ impl Dispatch {
         loop {
             match list(&self.query, &self.dispatcher, leader, leader.segments()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
-                    tokio::select! {
-                        () = tokio::time::sleep(LONGEST_PAUSE) => {}
-                        () = leader.deposed() => return Err(error),
-                    }
+                    tokio::time::sleep(LONGEST_PAUSE).await;
                 }
                 files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
             }
@@ -92,7 +89,7 @@ pub(crate) async fn with_current_readers<'q>(
     let Some(CopyIn { origin: CopyOrigin::Files { files, .. }, .. }) = load_of(query) else {
         return Ok(Cow::Borrowed(query));
     };
-    let routes = try_join_all((0..segments).map(|segment| leader.route(SegmentId(segment)))).await?;
+    let routes = leader.primaries(&Vec::from_iter((0..segments).map(SegmentId)), None).await?;
     let mut files = files.clone();
     for file in &mut files {
         let Some(host) = file.host else { continue };
@@ -130,7 +127,7 @@ async fn ask_hosts(
     if hosts.is_empty() {
         return Err(copy::no_load_folder());
     }
-    let routes = try_join_all((0..segments).map(|segment| leader.route(SegmentId(segment)))).await?;
+    let routes = leader.primaries(&Vec::from_iter((0..segments).map(SegmentId)), None).await?;
     for (segment, route) in (0..).map(SegmentId).zip(routes) {
         hosts.entry(route.host).and_modify(|primaries| primaries.push((segment, route)));
     }

@@ -20,6 +20,7 @@
 mod attempt;
 mod copy_files;
 mod dispatcher;
+mod format;
 mod outlet;
 mod plan_queue;
 mod probes;

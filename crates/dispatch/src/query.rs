@@ -1,6 +1,6 @@
 //! Plans a bound query and runs it, again if need be.
 //!
-//! A query is run again if a segment was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
+//! A query is run again if a segment or the leader was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
 //! leaves those out. For five more reasons, it is run again only while its client has seen none:
 //!
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
@@ -157,13 +157,10 @@ impl Dispatch {
                 let latest = &mut latest;
                 Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), is_memory_retry, latest))).await
             };
-            let error = tokio::select! {
-                attempt = attempt => match attempt {
-                    Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                    Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
-                    outcome => return outcome,
-                },
-                () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
+            let error = match attempt.await {
+                Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
+                outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
             if progress(&latest) > progress_before {
@@ -179,7 +176,7 @@ impl Dispatch {
             }
             self.record.retry(&error);
             if error.retry == Retry::WithMoreMemory {
-                memory_retry = Some(self.view.leader.permit_memory_retry().await);
+                memory_retry = Some(self.view.leader.permit_memory_retry().await?);
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;

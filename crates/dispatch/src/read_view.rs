@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange};
-use model::{OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, TxnId};
+use model::{OwnWrites, Result, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
@@ -52,17 +52,10 @@ impl ReadView {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
     }
 
-    /// Whether another transaction is waiting for a lock that this one holds.
-    pub(crate) fn blocks_others(&self) -> bool {
-        self.txn.is_some_and(|txn| self.leader.blocks_others(txn))
-    }
-
     /// Where to send a statement that must not be lost to a planned switchover.
     pub async fn route(&self, segment: SegmentId) -> Result<Route> {
-        match self.txn {
-            Some(txn) => self.leader.route_for(txn, segment).await,
-            None => self.leader.route(segment).await,
-        }
+        let route = self.leader.primaries(&[segment], self.txn).await?.pop();
+        route.ok_or_else(|| SqlError::internal("the leader named no primary"))
     }
 
     pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {

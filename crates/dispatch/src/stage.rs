@@ -54,8 +54,8 @@ pub struct Stage {
     pub state: StageState,
     pub report: StageReport,
     /// The sites that run it. There is one gang, unless the stage computes a WITH query on other sites than its own.
-    gangs: Vec<Gang>,
-    site_count: u32,
+    pub(crate) gangs: Vec<Gang>,
+    pub(crate) site_count: u32,
 }
 
 /// What a stage's sites have reported of its current attempt.
@@ -101,10 +101,10 @@ impl Stage {
 /// The stages that a plan's outline reaches, which are all of them unless the plan is very large.
 #[derive(Clone, Debug)]
 pub struct Stages {
-    grid: Grid,
-    stages: BTreeMap<StageId, Stage>,
+    pub(crate) grid: Grid,
+    pub(crate) stages: BTreeMap<StageId, Stage>,
     /// Holds the nodes of the outline only.
-    stage_of: BTreeMap<NodeId, StageId>,
+    pub(crate) stage_of: BTreeMap<NodeId, StageId>,
 }
 
 impl Stages {

@@ -3,16 +3,16 @@
 //! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
 //! Statistics only steer plans: if a segment is down or slow, the others stand in for it.
 
-use std::collections::HashMap;
+use std::cmp::Ordering;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use interconnect::Network;
 use model::catalog::{Catalog, Distribution, Table};
 use model::statistics::TableStatistics;
-use model::{SegmentId, StorageId};
+use model::{SegmentId, StorageId, Term};
 use parking_lot::Mutex;
 use plan::Grid;
 use segment_api::{Describe, Description};
@@ -31,16 +31,28 @@ pub struct Statistics {
     tables: Mutex<HashMap<Storages, Arc<Entry>>>,
 }
 
-#[derive(Default)]
-struct Entry {
-    /// Locked while gathering, so that forty queries on a new table gather once.
-    known: tokio::sync::Mutex<Option<Arc<TableStatistics>>>,
-    /// How many rows commits have written since `known` was gathered.
-    changed: AtomicU64,
+/// It is locked while gathering, so that forty queries on a new table gather once.
+type Entry = tokio::sync::Mutex<Option<Known>>;
+
+struct Known {
+    statistics: Arc<TableStatistics>,
+    /// [`leader::Snapshot::rows_changed`] of the snapshot at which they were gathered.
+    gathered_at: (Term, u64),
 }
 
-fn is_stale(statistics: &TableStatistics, changed_rows: u64) -> bool {
-    changed_rows as f64 > statistics.rows / 10.0
+impl Known {
+    /// Rows are counted afresh in each term, so nobody knows how many changed at the end of the last. Statistics from
+    /// then are gathered again, but only once the failover is over, when that holds no query up.
+    fn is_stale(&self, (term, changed): (Term, u64), own_rows: u64, is_every_segment_up: impl Fn() -> bool) -> bool {
+        let (gathered_in, changed_before) = self.gathered_at;
+        let changed_since = match term.cmp(&gathered_in) {
+            Ordering::Less => 0,
+            Ordering::Equal => changed.saturating_sub(changed_before),
+            Ordering::Greater if is_every_segment_up() => return true,
+            Ordering::Greater => changed,
+        };
+        (changed_since + own_rows) as f64 > self.statistics.rows / 10.0
+    }
 }
 
 impl Statistics {
@@ -48,40 +60,37 @@ impl Statistics {
         Self { network, tables: Mutex::default() }
     }
 
-    fn entry(&self, storages: Storages) -> Arc<Entry> {
-        self.tables.lock().entry(storages).or_default().clone()
-    }
-
-    pub fn note_commit(&self, storages: Storages, changed_rows: u64) {
-        self.entry(storages).changed.fetch_add(changed_rows, Relaxed);
+    /// The entries of dropped tables are forgotten once they may be half of all.
+    fn entry(&self, storages: Storages, catalog: &Catalog) -> Arc<Entry> {
+        let mut tables = self.tables.lock();
+        if tables.len() > 2 * catalog.relation_count() {
+            let live: HashSet<_> = catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
+            tables.retain(|storages, _| live.contains(storages));
+        }
+        tables.entry(storages).or_default().clone()
     }
 
     pub fn forget(&self, table: &Table) {
         self.tables.lock().remove(&Storages::from_iter(table.storages()));
     }
 
-    pub fn forget_all_but(&self, catalog: &Catalog) {
-        let live: std::collections::HashSet<_> =
-            catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
-        self.tables.lock().retain(|storages, _| live.contains(storages));
-    }
-
     pub async fn of(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let storages: Storages = table.storages().collect();
         let own_rows = view.work.changed_rows.get(&storages).copied().unwrap_or(0);
-        let entry = self.entry(storages);
-        let mut known = entry.known.lock().await;
-        let changed = entry.changed.load(Relaxed);
-        if known.as_ref().is_some_and(|known| !is_stale(known, changed + own_rows)) {
-            return known.clone();
+        let now = view.snapshot.rows_changed(&storages);
+        let entry = self.entry(storages, &view.catalog);
+        let mut known = entry.lock().await;
+        let is_every_segment_up = || (0..table.segments).all(|segment| view.leader.is_up(SegmentId(segment)));
+        if known.as_ref().is_none_or(|known| known.is_stale(now, own_rows, is_every_segment_up))
+            && let Some(statistics) = self.gather(table, view).await
+        {
+            // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
+            if own_rows == 0 && view.is_fresh {
+                *known = Some(Known { statistics: statistics.clone(), gathered_at: now });
+            }
+            return Some(statistics);
         }
-        let gathered = self.gather(table, view).await;
-        // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
-        if gathered.is_some() && own_rows == 0 && view.is_fresh {
-            known.clone_from(&gathered);
-            entry.changed.fetch_sub(changed, Relaxed);
-        }
-        gathered.or_else(|| known.clone())
+        known.as_ref().map(|known| known.statistics.clone())
     }
 
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
@@ -102,15 +111,12 @@ impl Statistics {
     }
 
     async fn ask(&self, segments: Vec<SegmentId>, table: &Table, view: &ReadView) -> Option<Description> {
-        let mut routes = Vec::new();
-        for segment in segments {
-            routes.extend(view.leader.route(segment).await.ok().map(|route| (segment, route)));
-        }
+        let all_routes = view.leader.primaries(&segments, None).await.ok()?;
+        let routes: Vec<_> = segments.into_iter().zip(all_routes.clone()).collect();
         let stamp = |segment, route| view.stamp(segment, route, view.next_statement());
         let ((first, route), others) = routes.split_first()?;
         let onward = others.iter().map(|(segment, route)| (route.address.clone(), stamp(*segment, route))).collect();
         let describe = Describe { storages: table.storages().collect(), stamp: stamp(*first, route), onward };
-        let all_routes: Vec<_> = routes.iter().map(|(_, route)| route.clone()).collect();
         tokio::select! {
             () = view.leader.any_route_suspected(&all_routes) => None,
             description = self.network.call(&route.address, &describe) => description.ok(),

@@ -79,9 +79,19 @@ pub struct QueryStatus {
     pub file_bytes: u64,
     pub counters: Counters,
     /// When the query entered its current state. `elapsed` and `queued` count the time before that.
-    since: Instant,
-    elapsed: Duration,
-    queued: Duration,
+    pub(crate) since: Since,
+    pub(crate) elapsed: Duration,
+    pub(crate) queued: Duration,
+}
+
+/// An instant, which is now unless it is given. It cannot be sent, so a status that is received counts on from its arrival.
+#[derive(Clone)]
+pub(crate) struct Since(Instant);
+
+impl Default for Since {
+    fn default() -> Since {
+        Since(Instant::now())
+    }
 }
 
 /// What the sites have reported of one attempt as a whole, summed.
@@ -89,9 +99,9 @@ pub struct QueryStatus {
 pub struct Counters {
     /// The segments that have been counted.
     pub segments: RoaringBitmap,
-    segments_progress: f64,
+    pub(crate) segments_progress: f64,
     /// `None` until the coordinator has been counted.
-    coordinators_progress: Option<f64>,
+    pub(crate) coordinators_progress: Option<f64>,
     /// The most that the query holds on any one site.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
@@ -100,11 +110,11 @@ pub struct Counters {
 
 impl QueryStatus {
     pub fn elapsed(&self) -> Duration {
-        self.elapsed + if self.state.has_ended() { Duration::ZERO } else { self.since.elapsed() }
+        self.elapsed + if self.state.has_ended() { Duration::ZERO } else { self.since.0.elapsed() }
     }
 
     pub fn queued(&self) -> Duration {
-        self.queued + if self.state == QueryState::Queued { self.since.elapsed() } else { Duration::ZERO }
+        self.queued + if self.state == QueryState::Queued { self.since.0.elapsed() } else { Duration::ZERO }
     }
 
     /// An estimate, from 0 to 1. `None` if there is nothing to go by.
@@ -155,10 +165,15 @@ impl QueryStatus {
 
     fn enter(&mut self, state: QueryState) {
         assert!(!self.state.has_ended(), "a query that has ended cannot change its state");
+        self.add_up_times();
+        self.state = state;
+    }
+
+    /// Counts the time that has been spent in the current state, as must be done before the status is sent.
+    pub fn add_up_times(&mut self) {
         self.elapsed = self.elapsed();
         self.queued = self.queued();
-        self.state = state;
-        self.since = Instant::now();
+        self.since = Since::default();
     }
 }
 
@@ -175,7 +190,7 @@ impl QueryRecord {
             segments: 0,
             file_bytes: 0,
             counters: Counters::default(),
-            since: Instant::now(),
+            since: Since::default(),
             elapsed: Duration::ZERO,
             queued: Duration::ZERO,
         })))

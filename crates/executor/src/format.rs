@@ -7,11 +7,11 @@ use model::call::Address;
 use model::{QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
-use crate::Job;
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
+use crate::{Job, MemoryNeed};
 
 model::formats! {
     struct Job {
@@ -55,5 +55,6 @@ model::formats! {
         5 => nodes: Vec<NodeMetrics>,
     }
 
+    struct MemoryNeed { 0 => minimum: usize, 1 => wanted: usize }
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 }

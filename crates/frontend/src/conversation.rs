@@ -304,6 +304,7 @@ impl Conversation {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        self.session.await_rollback().await;
         self.session.show_idle();
         self.idle_timeout = self.session.idle_timeout();
         for (name, value) in self.session.reported_settings() {

@@ -17,7 +17,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::Leadership;
 use model::{Site, SqlError};
 use session::Warehouse;
 use tokio::net::{TcpListener, TcpStream};
@@ -28,7 +27,7 @@ use crate::startup::Greeted;
 #[doc(hidden)]
 pub use crate::wire::is_client_message;
 
-/// Serves clients for ever: itself while this coordinator leads, and otherwise by passing them to the one that does.
+/// Serves clients for ever. Their sessions run here, unless this is a standby that must forward them to the leader.
 pub async fn serve(listener: TcpListener, sql_port: SqlPort, warehouse: Arc<Warehouse>) {
     let sql_port = Arc::new(sql_port);
     loop {
@@ -64,15 +63,16 @@ enum Entered {
 }
 
 async fn let_in(client: TcpStream, sql_port: &SqlPort, warehouse: &Arc<Warehouse>) -> io::Result<Entered> {
-    let here = match warehouse.settled_leadership().await {
-        Ok(Leadership::Elsewhere(address)) => {
+    let is_open = match warehouse.leader_to_forward_to().await {
+        Ok(Some(leader)) => {
+            let address = warehouse.coordinator().config().sql_address(leader);
             match forward::dial_leader(&address, client.peer_addr()?, sql_port, warehouse.coordinator()).await {
                 Ok(leader) => return Ok(Entered::Passage(Passage { client, leader, address })),
                 Err(_) => Err(SqlError::unavailable(Site::Coordinator)),
             }
         }
-        leadership => leadership.map(|_| warehouse.clone()),
+        here => here.map(drop),
     };
-    let greeted = startup::greet(sql_port.receive(client).await?, sql_port, here).await?;
+    let greeted = startup::greet(sql_port.receive(client).await?, sql_port, warehouse, is_open).await?;
     Ok(greeted.map_or(Entered::Nothing, |greeted| Entered::Session(Box::new(greeted))))
 }

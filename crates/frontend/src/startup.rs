@@ -33,23 +33,23 @@ pub struct Greeted {
     standby: Option<CoordinatorId>,
 }
 
-/// Logs a client in, or carries out its cancel request. Returns `None` if no session results. If `warehouse` is an
+/// Logs a client in, or carries out its cancel request. Returns `None` if no session results. If `is_open` is an
 /// error, a client that wants a session is refused with that error.
 pub async fn greet(
     arrival: Arrival,
     sql_port: &SqlPort,
-    warehouse: Result<Arc<Warehouse>>,
+    warehouse: &Arc<Warehouse>,
+    is_open: Result<()>,
 ) -> io::Result<Option<Greeted>> {
     let Arrival { mut channel, code, mut packet, address, standby } = arrival;
     if code == CANCEL_REQUEST {
         let pid = packet.try_get_i32()?;
         let secret = packet.try_get_i32()?;
-        let session = warehouse.ok().and_then(|warehouse| warehouse.session(pid));
-        session.filter(|session| session.secret == secret).inspect(|session| session.cancel());
+        warehouse.cancel(pid, secret).await;
         channel.shutdown().await?;
         return Ok(None);
     }
-    let warehouse = sql_port.check_encryption(&channel).and(warehouse);
+    let warehouse = sql_port.check_encryption(&channel).and(is_open).map(|()| warehouse.clone());
     let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);

@@ -1,159 +1,299 @@
-//! What a session may ask of the leader of one term.
+//! What a session may ask of the leader, whichever coordinator that is.
+//!
+//! A method that waits does so through an election, and fails with 57P03 if no leader comes of it. One that does not
+//! wait answers from this coordinator's copy of the log, or from the leader's latest news.
 
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use admission::{Admission, Demand, MemoryRetryPermit, Ticket};
-use coordinator::{History, Leader, Roster, Route, Snapshot, Transaction};
+use admission::Demand;
+use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
+use interconnect::CallError;
 use model::call::Address;
-use model::catalog::{Numbering, Table};
+use model::catalog::{Catalog, Role, Table};
 use model::config::ClusterConfig;
-use model::{QueryId, Result, SegmentId, Term, TxnId};
+use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
+use tokio::time::{Instant, sleep, timeout};
 
-/// The leader of one term. The methods that only pass a call on are documented at [`Leader`] and [`Admission`].
+use crate::lease_table::LeaseId;
+use crate::link::{Link, is_transient};
+use crate::locator::{RETRY_PAUSE, no_leader};
+use crate::requests::*;
+use crate::row_counts::RowCounts;
+use crate::server::News;
+use crate::{Lease, Locator};
+
+/// A request is repeated for this long after it first failed.
+pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
+/// How long a snapshot waits for this coordinator's log to catch up.
+const LOG_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a client waits for the leader to hear of a rollback, which it will in any case.
+const ROLLBACK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The methods that only pass a call on are documented at [`coordinator::Leader`] and [`admission::Admission`].
 #[derive(Clone)]
 pub struct LeaderHandle {
-    pub(crate) leader: Arc<Leader>,
-    pub(crate) admission: Arc<Admission>,
-    pub(crate) query_sequence: Arc<AtomicU64>,
+    pub(crate) locator: Arc<Locator>,
+    pub(crate) log: LocalLog,
+}
+
+/// A statement's view of the warehouse. It stays good through a change of leader.
+#[derive(Clone)]
+pub struct Snapshot {
+    pinned: coordinator::Snapshot,
+    term: Term,
+    row_counts: RowCounts,
+}
+
+impl Deref for Snapshot {
+    type Target = coordinator::Snapshot;
+
+    fn deref(&self) -> &coordinator::Snapshot {
+        &self.pinned
+    }
+}
+
+impl Snapshot {
+    /// The term in which it was taken, and how many rows the commits of that term had changed in these storages.
+    pub fn rows_changed(&self, storages: &[StorageId]) -> (Term, u64) {
+        (self.term, storages.iter().map(|storage| self.row_counts.of(*storage)).sum())
+    }
+}
+
+/// A session's place among the cluster's connections, until it is dropped.
+pub struct Seat {
+    /// It is unique in the cluster.
+    pub pid: i32,
+    _lease: Lease,
+}
+
+/// A query's right to run, until it is dropped.
+pub struct Admitted {
+    /// A member of each segment that was asked for, in the same order.
+    pub routes: Vec<Route>,
+    _lease: Lease,
 }
 
 impl LeaderHandle {
-    // The term.
-
-    pub fn term(&self) -> Term {
-        self.leader.term()
+    /// Makes a request, again if need be, until some leader answers it.
+    pub(crate) async fn ask<R: Request>(&self, mut request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
+        let mut give_up_at = None;
+        loop {
+            let link = self.locator.link().await?;
+            match link.call(request(&link)).await {
+                Ok(reply) => return Ok((reply, link)),
+                Err(error) if !is_transient(&error) => return Err(error.into()),
+                Err(_) if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) => {
+                    return Err(no_leader());
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 
-    /// Returns when the term is over.
-    pub async fn deposed(&self) {
-        self.leader.deposed().await;
+    /// The same for a request that leaves the leader keeping something. Each try has a lease of its own.
+    pub(crate) async fn ask_for_lease<R: Request>(
+        &self,
+        request: impl Fn(&Link, LeaseId) -> R,
+    ) -> Result<(R::Reply, Arc<Link>, Lease)> {
+        let mut lease = None;
+        let (reply, link) = self.ask(|link| request(link, lease.insert(self.locator.leases.take()).id)).await?;
+        Ok((reply, link, lease.expect("a request was made")))
     }
 
-    // Snapshots, locks and commits.
+    fn news(&self) -> Arc<News> {
+        self.locator.latest_link().news.borrow().clone()
+    }
 
+    // Sessions.
+
+    /// Fails with 53300 if the cluster, or the role, has all the connections that it may.
+    pub async fn open_session(&self, role: &Arc<Role>) -> Result<Seat> {
+        let (lease, session) = self.locator.leases.take_for_session(self.locator.coordinator().id(), role.id);
+        self.ask(|link| OpenSession { link: link.id, lease: lease.id, session, role: role.clone() }).await?;
+        Ok(Seat { pid: session.pid, _lease: lease })
+    }
+
+    // Snapshots and transactions. `transaction` has `begin`.
+
+    /// Pins every commit that was acknowledged before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        self.leader.snapshot().await
+        let ask = |link: &Link| LatestCommit {
+            link: link.id,
+            attestation: self.log.attest(),
+            row_counts: link.row_counts.lock().version,
+        };
+        let ((commit, update), link) = self.ask(ask).await?;
+        let row_counts = {
+            let mut row_counts = link.row_counts.lock();
+            row_counts.apply(update);
+            row_counts.clone()
+        };
+        let is_behind = |_| no_leader().detail("This coordinator's copy of the log has fallen behind the leader's.");
+        // The snapshot must see every row that its counts include, or stale statistics would pass for fresh.
+        let commit = commit.max(row_counts.through);
+        let pinned = timeout(LOG_PATIENCE, self.log.snapshot_through(commit)).await.map_err(is_behind)?;
+        link.row_counts.lock().prune(pinned.commit(), pinned.catalog());
+        Ok(Snapshot { pinned, term: link.term, row_counts })
     }
 
-    /// Begins a transaction that may take locks and commit. Dropping it aborts it.
-    pub fn begin(&self) -> Transaction {
-        self.leader.begin()
+    /// It may be stale, so it is only good for deciding whether to take a snapshot.
+    pub fn latest_catalog(&self) -> Catalog {
+        self.log.read(|state| state.catalog().clone())
     }
 
-    /// Whether another transaction is waiting for a lock that `txn` holds.
-    pub fn blocks_others(&self, txn: TxnId) -> bool {
-        self.leader.blocks_others(txn)
+    /// Fails if what the snapshot sees has been reclaimed, because this coordinator was out of touch for too long.
+    pub fn check_is_kept(&self, snapshot: &Snapshot) -> Result<()> {
+        if snapshot.commit() < self.log.read(|state| state.horizon()) {
+            let problem = "the snapshot was given up while this coordinator could not reach the leader";
+            return Err(SqlError::interrupted(problem).retry(Retry::Never));
+        }
+        Ok(())
+    }
+
+    /// Waits until the leader has freed the locks of the transactions that were rolled back on this coordinator.
+    pub async fn await_rollbacks(&self) {
+        let leases = &self.locator.leases;
+        let ended = leases.transactions_ended();
+        if *leases.ends_confirmed.borrow() >= ended {
+            return;
+        }
+        let mut confirmed = leases.ends_confirmed.subscribe();
+        if timeout(ROLLBACK_PATIENCE, confirmed.wait_for(|confirmed| *confirmed >= ended)).await.is_err() {
+            // The leader is away. Other sessions need not each find that out.
+            leases.ends_confirmed.send_modify(|confirmed| *confirmed = ended.max(*confirmed));
+        }
     }
 
     /// The outcome of the transaction that was number `count` in `term`. `None` if it has not begun yet.
-    pub fn transaction_status(&self, term: Term, count: u64) -> Option<TxnStatus> {
-        self.leader.status(self.leader.txn_id(term, count))
+    pub async fn transaction_status(&self, term: Term, count: u64) -> Result<Option<TxnStatus>> {
+        self.await_rollbacks().await;
+        Ok(self.ask(|link| GetStatus { link: link.id, term, count }).await?.0)
     }
 
-    pub async fn compact(&self, table: &Table) -> Result<()> {
-        self.leader.compact(table).await
+    pub async fn compact(&self, table: &Arc<Table>) -> Result<()> {
+        self.ask(|link| Compact { link: link.id, table: table.clone() }).await.map(drop)
     }
 
-    pub async fn cluster(&self, table: &Table) -> Result<()> {
-        self.leader.cluster(table).await
+    pub async fn cluster(&self, table: &Arc<Table>) -> Result<()> {
+        self.ask(|link| Cluster { link: link.id, table: table.clone() }).await.map(drop)
     }
 
-    // Ids that are unique in the cluster.
+    // Queries.
 
-    /// A term has one leader, so the term and a counter in that leader's memory make the id unique.
+    /// It is unique in the cluster.
     pub fn next_query_id(&self) -> QueryId {
-        QueryId { term: self.term(), sequence: self.query_sequence.fetch_add(1, Relaxed), attempt: 0 }
+        self.locator.next_query_id()
     }
 
-    pub fn fresh_id(&self) -> u64 {
-        self.leader.fresh_id()
+    /// Waits out any failover of these segments, and then for the query's turn. The leader fills in `blocks_others`.
+    pub async fn admit(
+        &self,
+        demand: Demand,
+        segments: &[SegmentId],
+        preference: ReadPreference,
+        txn: Option<TxnId>,
+    ) -> Result<Admitted> {
+        let ask =
+            |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
+        let (routes, _, lease) = self.ask_for_lease(ask).await?;
+        Ok(Admitted { routes, _lease: lease })
     }
 
-    pub fn numbering(&self) -> &Numbering {
-        &self.leader.numbering
-    }
-
-    // Admission.
-
-    pub async fn admit(&self, demand: Demand) -> Result<Ticket> {
-        self.admission.admit(demand).await
-    }
-
-    pub async fn permit_memory_retry(&self) -> MemoryRetryPermit {
-        self.admission.permit_memory_retry().await
+    pub async fn permit_memory_retry(&self) -> Result<Lease> {
+        Ok(self.ask_for_lease(|link, lease| PermitMemoryRetry { link: link.id, lease }).await?.2)
     }
 
     pub fn generous_minimum(&self) -> usize {
-        self.admission.generous_minimum()
+        self.locator.admission.generous_minimum()
     }
 
     pub fn has_queued_queries(&self) -> bool {
-        self.admission.has_waiters()
+        self.news().has_queued_queries
     }
 
     // Membership.
 
+    /// The coordinator that leads, or that led last.
+    pub fn coordinator(&self) -> CoordinatorId {
+        self.locator.latest_link().leader
+    }
+
+    /// It never falls, so it covers every table in any earlier snapshot.
     pub fn segments(&self) -> u16 {
-        self.leader.segments()
+        self.log.read(|state| state.layout().segment_count())
     }
 
     pub fn layout(&self) -> Arc<ClusterLayout> {
-        self.leader.layout()
+        self.log.layout()
     }
 
     /// The configuration with the hosts and coordinators that the log has now.
     pub fn config(&self) -> ClusterConfig {
-        self.leader.config()
+        self.log.config()
     }
 
     pub async fn change_layout(&self, change: LayoutChange) -> Result<()> {
-        self.leader.change_layout(change).await
+        let link = self.locator.link().await?;
+        match link.call(ChangeLayout { link: link.id, change }).await {
+            Ok(outcome) => outcome,
+            Err(error @ CallError::NotSent(_)) => Err(error.into()),
+            Err(error) => {
+                let problem = "the layout may or may not have changed";
+                Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, problem).detail(error.to_string()))
+            }
+        }
     }
 
     pub fn address_of(&self, place: Place) -> Address {
-        self.leader.address_of(place)
+        self.log.address_of(place)
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {
-        self.leader.is_up(segment)
+        self.news().down.binary_search(&segment).is_err()
     }
 
-    pub async fn route(&self, segment: SegmentId) -> Result<Route> {
-        self.leader.route(segment).await
+    /// Waits out a failover. If `txn` is given, no planned switchover moves these primaries until it has ended.
+    pub async fn primaries(&self, segments: &[SegmentId], txn: Option<TxnId>) -> Result<Vec<Route>> {
+        Ok(self.ask(|link| FindPrimaries { link: link.id, segments: segments.to_vec(), txn }).await?.0)
     }
 
-    pub async fn read_route(&self, segment: SegmentId, prefers_mirror: bool) -> Result<Route> {
-        self.leader.read_route(segment, prefers_mirror).await
-    }
-
-    pub async fn any_route_suspected(&self, routes: &[Route]) {
-        self.leader.any_route_suspected(routes).await;
-    }
-
-    pub fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
-        self.leader.choose_mirrors(segments, work)
-    }
-
-    pub async fn route_for(&self, txn: TxnId, segment: SegmentId) -> Result<Route> {
-        self.leader.route_for(txn, segment).await
-    }
-
+    /// Returns when the member that `route` names has been replaced, restarted or given up on, or its leader is lost. A
+    /// statement races this, so that it never waits for ever on a paused or cut-off process.
     pub async fn route_lost(&self, segment: SegmentId, route: &Route) {
-        self.leader.route_lost(segment, route).await;
+        self.any_route_lost(&[segment], std::slice::from_ref(route)).await;
     }
 
+    /// Like [`LeaderHandle::route_lost`], for many routes at once. Returns `None` if it was the leader that was lost.
     pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
-        self.leader.any_route_lost(segments, routes).await
+        if routes.is_empty() {
+            return std::future::pending().await;
+        }
+        let link = Some(self.locator.latest_link()).filter(|link| link.term == routes[0].term)?;
+        tokio::select! {
+            segment = self.log.any_route_lost(segments, routes) => Some(segment),
+            () = link.halted() => None,
+        }
     }
 
-    pub fn roster(&self) -> Roster {
-        self.leader.roster()
+    /// Returns when the host of one of these routes comes under suspicion, which is before it is given up, if it ever is.
+    /// Work that can be done elsewhere, or left out, need wait no longer.
+    pub async fn any_route_suspected(&self, routes: &[Route]) {
+        let link = self.locator.latest_link();
+        let mut news = link.news.subscribe();
+        let already = news.borrow().suspects.clone();
+        let is_newly_suspect =
+            |host: &HostId| !already.contains(host) && routes.iter().any(|route| route.host == *host);
+        let _the_sender_is_here = news.wait_for(|news| news.suspects.iter().any(&is_newly_suspect)).await.is_ok();
+    }
+
+    pub async fn roster(&self) -> Result<Roster> {
+        Ok(self.ask(|link| GetRoster { link: link.id }).await?.0)
     }
 
     pub fn history(&self) -> History {
-        self.leader.history()
+        self.log.history()
     }
 }

@@ -1,18 +1,40 @@
-//! The one way in which a session reaches the leading coordinator.
+//! The one way in which a session reaches the leading coordinator, from whichever coordinator it runs on.
 //!
-//! Some things must be decided in one place: snapshots, locks, commits, admission and membership. A [`LeaderHandle`]
-//! offers exactly those, and a [`Locator`] finds one. `session`, `dispatch` and `monitor` do not depend on the
-//! `coordinator` crate or on [`admission::Admission`], so this crate is where they would be cut apart from the leader.
+//! Some things must be decided in one place: how recent a snapshot must be, locks, commits, admission, routes and the
+//! number of connections. A [`LeaderHandle`] offers exactly those. It belongs to no term, so a session keeps it through
+//! a failover. `session`, `dispatch` and `monitor` do not depend on the `coordinator` crate.
 //!
-//! Today a handle can only be had in the leader's own process, and a standby forwards its clients there.
-//! `journal/splitting-the-session.md` lists what else must change before a handle can be remote.
+//! Each coordinator keeps one *link* to the leader, and so does the leader itself. The same requests go over either
+//! kind, by a call or by a function call. Whatever the leader keeps on a session's behalf is a *lease* of that link, and
+//! ends with it. So when the leader changes, open writes fail, queries are admitted again, and nothing else happens.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `handle`, `transaction` | what a session calls |
+//! | `locator` | makes a link to each leader in turn, and renews it |
+//! | `fitness` | finds out if this standby cannot serve sessions, though the leader could |
+//! | `link`, `leases` | one link, and the leases that this process has |
+//! | `requests` | each request, and the leader's answer to it |
+//! | `server`, `lease_table` | the leader's side of all links, and of one |
+//! | `row_counts` | how many rows commits have changed, which tells every coordinator when statistics are stale |
+//!
+//! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
 
+mod fitness;
+mod format;
 mod handle;
+mod lease_table;
+mod leases;
+mod link;
 mod locator;
+mod requests;
+mod row_counts;
+mod server;
+mod transaction;
 
-pub use coordinator::{
-    Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route, Snapshot,
-    Transaction,
-};
-pub use handle::LeaderHandle;
+pub use coordinator::{Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route};
+pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
+pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
+pub use requests::{FreshIds, IdCounts};
+pub use transaction::Transaction;

@@ -1,31 +1,68 @@
-//! Finds the leader, waiting out an election if need be.
+//! Follows the elections, opens a link to each leader in turn, and keeps renewing it.
+//!
+//! Invariant: this process has at most one link that has not ended, and each new one is told of every open session.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use admission::Admission;
-use coordinator::{Coordinator, Leadership};
-use model::config::ClusterConfig;
-use model::{Result, Site, SqlError, SqlState};
+use coordinator::{Coordinator, Leader, Leadership, LocalLog};
+use interconnect::{CallError, Network};
+use model::config::{COORDINATORS, ClusterConfig};
+use model::version::{self, FormatVersion};
+use model::{CoordinatorId, QueryId, Result, Site, SqlError, SqlState, Term};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::LeaderHandle;
+use crate::fitness::Fitness;
+use crate::leases::Leases;
+use crate::link::{Link, Transport};
+use crate::requests::{self, OpenLink, Renew};
+use crate::server::Server;
 
 /// Longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+/// A link is renewed this often, and at once when a lease is released.
+const RENEW_EVERY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A leader that is only starved is replaced within this time.
+const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// While an election is under way, a silent leader is waited for only this long.
+const SILENCE_IN_ELECTION: Duration = Duration::from_secs(3);
 
 /// Gives out [`LeaderHandle`]s. A coordinator process has one.
 pub struct Locator {
     coordinator: Arc<Coordinator>,
-    /// It outlasts a term, so that the queries of an earlier term still count while they are being stopped.
-    admission: Arc<Admission>,
-    query_sequence: Arc<AtomicU64>,
+    network: Arc<Network>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) leases: Arc<Leases>,
+    /// The latest link, which may have ended.
+    link: watch::Sender<Option<Arc<Link>>>,
+    /// It is there while this process leads.
+    server: watch::Sender<Option<Arc<Server>>>,
+    fitness: Fitness,
+    queries_numbered: AtomicU64,
 }
 
 impl Locator {
-    pub fn new(coordinator: Arc<Coordinator>, config: &ClusterConfig) -> Locator {
-        let admission = Admission::new(memory::lendable_bytes(config.segment_memory.bytes()));
-        Locator { coordinator, admission, query_sequence: Arc::new(AtomicU64::new(1)) }
+    /// The standbys' requests arrive by `network`, and are answered on the caller's runtime.
+    pub fn start(coordinator: Arc<Coordinator>, network: Arc<Network>, config: &ClusterConfig) -> Arc<Locator> {
+        let locator = Arc::new(Locator {
+            coordinator,
+            network,
+            admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
+            leases: Arc::default(),
+            link: watch::Sender::default(),
+            server: watch::Sender::default(),
+            fitness: Fitness::default(),
+            queries_numbered: AtomicU64::new(1),
+        });
+        requests::serve(&locator.network, &locator.server.subscribe());
+        tokio::spawn(locator.clone().follow_leaders());
+        locator
     }
 
     /// This process's coordinator, whether or not it leads.
@@ -33,34 +70,195 @@ impl Locator {
         &self.coordinator
     }
 
-    /// Who leads, once any election is over. Never [`Leadership::Unknown`].
-    pub async fn settled_leadership(&self) -> Result<Leadership> {
-        let deadline = tokio::time::Instant::now() + ELECTION_PATIENCE;
+    /// Waits out any election. Returns the leader if a new client is to be forwarded to it, rather than served here.
+    pub async fn leader_to_forward_to(&self) -> Result<Option<CoordinatorId>> {
+        let deadline = Instant::now() + ELECTION_PATIENCE;
         loop {
+            let changed = self.coordinator.leadership_changed();
             match self.coordinator.leadership() {
-                Leadership::Unknown if tokio::time::Instant::now() < deadline => {
-                    let _ =
-                        tokio::time::timeout(Duration::from_millis(100), self.coordinator.leadership_changed()).await;
+                Leadership::Here(_) => return Ok(None),
+                Leadership::Elsewhere(leader, _) => {
+                    return Ok((!standbys_have_sessions() || self.fitness.is_impaired()).then_some(leader));
                 }
-                Leadership::Unknown => return Err(SqlError::unavailable(Site::Coordinator)),
-                known => return Ok(known),
+                Leadership::Unknown => tokio::time::timeout_at(deadline, changed).await.map_err(|_| no_leader())?,
             }
         }
     }
 
-    /// Fails if another coordinator leads.
-    pub async fn leader(&self) -> Result<LeaderHandle> {
-        match self.settled_leadership().await? {
-            Leadership::Here(leader) => Ok(LeaderHandle {
-                leader,
-                admission: self.admission.clone(),
-                query_sequence: self.query_sequence.clone(),
-            }),
-            _ => Err(SqlError::new(
-                SqlState::ADMIN_SHUTDOWN,
-                "terminating connection because another coordinator took over",
-            )
-            .hint("Connect again.")),
+    /// Returns the reason, when this coordinator has long been unable to serve its sessions though the leader could.
+    pub async fn found_unfit(&self) -> String {
+        self.fitness.lost().await
+    }
+
+    /// Waits out any election.
+    pub async fn leader(self: &Arc<Self>) -> Result<LeaderHandle> {
+        self.link().await?;
+        Ok(LeaderHandle { locator: self.clone(), log: self.coordinator.local_log().await.clone() })
+    }
+
+    /// Whether this process leads, and knows that the session with this pid is no more.
+    pub fn has_session_ended(&self, pid: i32) -> bool {
+        self.server.borrow().as_ref().is_some_and(|server| server.has_session_ended(pid))
+    }
+
+    /// The other coordinators that may have sessions.
+    pub fn linked_peers(&self) -> Vec<CoordinatorId> {
+        let Some(link) = self.link.borrow().clone() else { return Vec::new() };
+        link.news.borrow().linked.iter().copied().filter(|id| *id != self.coordinator.id()).collect()
+    }
+
+    /// Waits for a link that has not ended.
+    pub(crate) async fn link(&self) -> Result<Arc<Link>> {
+        let deadline = Instant::now() + ELECTION_PATIENCE;
+        let mut links = self.link.subscribe();
+        loop {
+            if let Some(link) = links.borrow_and_update().clone().filter(|link| !link.ended.is_cancelled()) {
+                return Ok(link);
+            }
+            if !standbys_have_sessions() && matches!(self.coordinator.leadership(), Leadership::Elsewhere(..)) {
+                let message = "terminating connection because another coordinator took over";
+                return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
+            }
+            if Instant::now() > deadline {
+                return Err(no_leader());
+            }
+            let _or_look_at_the_leadership = timeout(RENEW_EVERY, links.changed()).await;
         }
     }
+
+    pub(crate) fn latest_link(&self) -> Arc<Link> {
+        self.link.borrow().clone().expect("a handle is given out only once there has been a link")
+    }
+
+    /// The coordinators take the numbers in turn. The leader sees to it that a restart in the same term repeats none.
+    pub(crate) fn next_query_id(&self) -> QueryId {
+        // The term is read first, because the count is raised before a link is published.
+        let term = self.latest_link().term;
+        let count = self.queries_numbered.fetch_add(1, Relaxed);
+        QueryId { term, sequence: count * COORDINATORS as u64 + u64::from(self.coordinator.id().0), attempt: 0 }
+    }
+
+    async fn follow_leaders(self: Arc<Self>) -> Infallible {
+        let log = self.coordinator.local_log().await;
+        loop {
+            let changed = self.coordinator.leadership_changed();
+            match self.coordinator.leadership() {
+                Leadership::Here(leader) => self.lead(leader, log).await,
+                Leadership::Elsewhere(leader, term) if standbys_have_sessions() => self.follow(leader, term, log).await,
+                _ => {}
+            }
+            let _or_the_version_has_risen = timeout(RENEW_EVERY, changed).await;
+        }
+    }
+
+    async fn lead(&self, leader: Arc<Leader>, log: &LocalLog) {
+        let server = Arc::new(Server::new(leader.clone(), log.clone(), self.admission.clone()));
+        self.server.send_replace(Some(server.clone()));
+        tokio::select! {
+            biased;
+            () = leader.deposed() => {}
+            () = server.end_silent_links() => {}
+            never = self.keep_linked(self.coordinator.id(), Some(&server), log) => match never {},
+        }
+        self.server.send_replace(None);
+        self.leases.set_own_table(None);
+        server.close();
+    }
+
+    /// Returns when there is a later leader. An election that comes to nothing costs the sessions nothing.
+    async fn follow(&self, leader: CoordinatorId, term: Term, log: &LocalLog) {
+        let superseded = async {
+            loop {
+                let changed = self.coordinator.leadership_changed();
+                match self.coordinator.leadership() {
+                    Leadership::Elsewhere(_, current) if current == term => changed.await,
+                    Leadership::Unknown => changed.await,
+                    _ => return,
+                }
+            }
+        };
+        tokio::select! {
+            () = superseded => {}
+            never = self.keep_linked(leader, None, log) => match never {},
+        }
+    }
+
+    /// `server` is given if this process is the leader.
+    async fn keep_linked(&self, leader: CoordinatorId, server: Option<&Arc<Server>>, log: &LocalLog) -> Infallible {
+        loop {
+            let transport = match server {
+                Some(server) => Transport::Local(server.clone()),
+                None => Transport::Remote(self.network.clone(), self.coordinator.config().motion_address(leader)),
+            };
+            let request = OpenLink { attestation: log.attest(), sessions: self.leases.sessions() };
+            let Ok(Ok(opened)) = timeout(LONGEST_SILENCE, transport.open(request)).await else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            self.queries_numbered.fetch_max(opened.queries_numbered, Relaxed);
+            self.leases.set_own_table(server.and_then(|server| server.table(opened.link).ok()));
+            let link = Arc::new(Link::new(leader, transport, opened));
+            let _ends_the_link = link.ended.clone().drop_guard();
+            self.link.send_replace(Some(link.clone()));
+            tokio::select! {
+                () = self.keep_renewing(&link, log) => tracing::info!("the link to coordinator {leader} has ended"),
+                never = self.fitness.keep_checking(self.coordinator.id(), &link, log) => match never {},
+            }
+        }
+    }
+
+    /// Returns when the leader has ended the link, or has been silent for too long.
+    async fn keep_renewing(&self, link: &Link, log: &LocalLog) {
+        let mut answered_at = Instant::now();
+        loop {
+            let transactions_ended = self.leases.transactions_ended();
+            let is_standby = matches!(link.transport, Transport::Remote(..));
+            let renew = Renew {
+                link: link.id,
+                leases: self.leases.live(),
+                // A log that is stuck would keep every dead file for ever.
+                oldest_snapshot: (is_standby && !self.fitness.is_lost()).then(|| log.oldest_snapshot()),
+                queries_numbered: self.queries_numbered.load(Relaxed),
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = link.call(renew) => reply,
+                () = self.leader_silent(answered_at) => return,
+            };
+            match reply {
+                Ok((news, commit)) => {
+                    answered_at = Instant::now();
+                    link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
+                    self.leases.ends_confirmed.send_replace(transactions_ended);
+                    self.fitness.note_leaders_commit(commit);
+                    let _due = timeout(RENEW_EVERY, self.leases.released.notified()).await;
+                }
+                Err(CallError::Refused(_)) => return,
+                Err(_) if self.has_waited_enough(answered_at) => return,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn leader_silent(&self, answered_at: Instant) {
+        // The first wait is for a process that has itself been paused, whose call has had no time yet.
+        sleep(SILENCE_IN_ELECTION).await;
+        while !self.has_waited_enough(answered_at) {
+            sleep(RENEW_EVERY).await;
+        }
+    }
+
+    fn has_waited_enough(&self, answered_at: Instant) -> bool {
+        let is_electing = matches!(self.coordinator.leadership(), Leadership::Unknown);
+        answered_at.elapsed() > if is_electing { SILENCE_IN_ELECTION } else { LONGEST_SILENCE }
+    }
+}
+
+/// A leader of an earlier build answers no requests, so until the cluster version is raised, standbys only forward.
+fn standbys_have_sessions() -> bool {
+    version::allows(FormatVersion::V2)
+}
+
+pub(crate) fn no_leader() -> SqlError {
+    SqlError::unavailable(Site::Coordinator)
 }

@@ -14,7 +14,7 @@ use crate::snapshot::{OwnWrites, SegmentStamp};
 use crate::types::{Registry, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
-use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, Term, TxnId};
+use crate::{ByteSize, CommitNumber, Element, Epoch, LockMode, SegmentId, StatementNumber, Term, TxnId};
 
 crate::formats! {
     newtype ByteSize(u64)
@@ -36,6 +36,7 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
+    enum LockMode { 0 => Append, 1 => Modify, 2 => Exclusive }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
     custom DictionaryValues {}

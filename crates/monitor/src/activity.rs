@@ -4,7 +4,6 @@
 //!
 //! Invariant: the text that is kept here, and so in any view or log, is short and holds no password.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -26,7 +25,8 @@ pub enum TransactionStatus {
 pub struct Activity {
     pub database: Arc<str>,
     pub application_name: String,
-    pub client: Option<SocketAddr>,
+    /// Its address and port.
+    pub client: Option<(String, u16)>,
     pub backend_start: SystemTime,
     /// Microseconds since 1970.
     pub transaction_start: Option<i64>,

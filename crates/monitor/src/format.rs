@@ -1,11 +1,17 @@
-//! The formats of the calls that report a cluster's status.
+//! The formats of the calls that report a cluster's status, and of those by which coordinators see each other's sessions.
 
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use executor::ListJobs;
 use leader::{CopyStatus, Event};
 use model::call::Address;
-use model::{ByteSize, CoordinatorId, HostId};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId};
 use segment_api::ProcessHealth;
 
+use crate::activity::{Activity, CopyKind, CopyProgress, TransactionStatus};
 use crate::metrics::{Process, ProcessKind};
+use crate::peers::{GetQueryTotals, ListQueries, ListSessions, SessionStatus, Signal, SignalSession};
 use crate::status::{GetLiveStatus, LiveStatus};
 
 model::formats! {
@@ -30,5 +36,38 @@ model::formats! {
         2 => running: usize,
         3 => queued: usize,
         4 => events: Vec<Event>,
+    }
+
+    #[since(V2)] call ListSessions {}
+    #[since(V2)] call ListQueries { 0 => progress: Option<ListJobs>, 1 => only: Option<Vec<u64>> }
+    #[since(V2)] call GetQueryTotals {}
+    #[since(V2)] call SignalSession { 0 => pid: i32, 1 => signal: Signal }
+    enum Signal { 0 => Cancel, 1 => CancelWithSecret(0 => secret: i32), 2 => Terminate }
+    struct SessionStatus { 0 => pid: i32, 1 => role: RoleId, 2 => activity: Activity }
+    enum TransactionStatus { 0 => Idle, 1 => InTransaction, 2 => Failed }
+    enum CopyKind { 0 => FromClient, 1 => FromFiles, 2 => ToClient }
+
+    struct Activity {
+        0 => database: Arc<str>,
+        1 => application_name: String,
+        2 => client: Option<(String, u16)>,
+        3 => backend_start: SystemTime,
+        4 => transaction_start: Option<i64>,
+        5 => query_start: Option<SystemTime>,
+        6 => state_change: SystemTime,
+        7 => idle: Option<TransactionStatus>,
+        8 => text: Arc<str>,
+        9 => query: Option<QueryId>,
+        10 => waits_for_lock: bool,
+        11 => copy: Option<CopyProgress>,
+    }
+
+    struct CopyProgress {
+        0 => kind: CopyKind,
+        1 => table: Option<ObjectId>,
+        2 => bytes: u64,
+        3 => rows: u64,
+        4 => rejected: u64,
+        5 => total_bytes: u64,
     }
 }

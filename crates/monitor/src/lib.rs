@@ -2,7 +2,8 @@
 //!
 //! | Module | Does |
 //! |---|---|
-//! | `sessions` | lists the open sessions, and limits their number |
+//! | `sessions` | lists this coordinator's sessions |
+//! | `peers` | adds the sessions and queries of the other coordinators, and carries signals to them |
 //! | `activity` | holds what one session says that it is doing |
 //! | `interrupt` | cancels, times out or terminates a session's statement |
 //! | `metrics` | asks the segments and coordinators about their memory, jobs and tables |
@@ -15,11 +16,13 @@ mod activity;
 mod format;
 mod interrupt;
 mod metrics;
+mod peers;
 mod sessions;
 mod status;
 
 pub use activity::{Activity, CopyKind, CopyProgress, TransactionStatus, shown_text};
 pub use interrupt::{Guard, Handle};
 pub use metrics::{Monitor, Process, ProcessKind, TableSize};
+pub use peers::{ListQueries, SessionStatus, Signal};
 pub use sessions::SessionRegistry;
-pub use status::{GetLiveStatus, LiveStatus, serve_status};
+pub use status::{GetLiveStatus, LiveStatus};

@@ -15,11 +15,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use interconnect::Network;
-use leader::{CopyStatus, LeaderHandle};
+use leader::{CopyStatus, LeaderHandle, Locator};
+use memory::Broker;
 use model::call::{Address, Call};
 use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
+use crate::ListQueries;
 use crate::sessions::SessionRegistry;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -68,16 +70,32 @@ pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
     pub(crate) network: Arc<Network>,
-    /// The coordinator that this process is.
-    coordinator: CoordinatorId,
+    pub(crate) locator: Arc<Locator>,
+    /// For signals that are sent from the executor's threads.
+    pub(crate) runtime: tokio::runtime::Handle,
     /// Held by the one statement that is asking the segments about the nodes of their jobs.
     node_metrics_turn: tokio::sync::Mutex<()>,
 }
 
 impl Monitor {
-    pub fn new(dispatcher: Arc<Dispatcher>, network: Arc<Network>, coordinator: CoordinatorId) -> Monitor {
-        let sessions = SessionRegistry::default();
-        Monitor { sessions, dispatcher, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
+    /// From now on it answers the other coordinators, and `ledgerline status`.
+    pub fn start(
+        dispatcher: Arc<Dispatcher>,
+        network: Arc<Network>,
+        locator: Arc<Locator>,
+        broker: Arc<Broker>,
+    ) -> Arc<Monitor> {
+        let monitor = Arc::new(Monitor {
+            sessions: SessionRegistry::default(),
+            dispatcher,
+            network,
+            locator,
+            runtime: tokio::runtime::Handle::current(),
+            node_metrics_turn: tokio::sync::Mutex::default(),
+        });
+        crate::peers::serve(&monitor);
+        crate::status::serve(&monitor, broker);
+        monitor
     }
 
     async fn ask<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
@@ -85,47 +103,55 @@ impl Monitor {
     }
 
     /// The coordinators, and then the copies in the order of their segments.
-    pub async fn processes(&self, leader: &LeaderHandle) -> Vec<Process> {
+    pub async fn processes(&self, leader: &LeaderHandle) -> Result<Vec<Process>> {
         let config = &leader.config();
         let coordinators = config.coordinator_ids().map(|id| async move {
             Process {
-                kind: ProcessKind::Coordinator { id, leads: id == self.coordinator },
+                kind: ProcessKind::Coordinator { id, leads: id == leader.coordinator() },
                 host: leader.layout().coordinator_host(id),
                 address: config.sql_address(id),
                 memory_cap: config.coordinator_memory,
                 health: self.ask(&config.motion_address(id), &GetProcessHealth).await,
             }
         });
-        let copies = leader.roster().copies.into_iter().map(|copy| async move {
+        let copies = leader.roster().await?.copies.into_iter().map(|copy| async move {
             let host = copy.place.host;
             let address = leader.address_of(copy.place);
             let health = if copy.is_up { self.ask(&address, &GetProcessHealth).await } else { None };
             Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, health }
         });
-        <[_; 2]>::from(tokio::join!(join_all(coordinators), join_all(copies))).concat()
+        Ok(<[_; 2]>::from(tokio::join!(join_all(coordinators), join_all(copies))).concat())
     }
 
-    /// The open and the recent queries that are `wanted`, with what their sites have done so far.
-    pub async fn queries(
-        &self,
-        leader: &LeaderHandle,
-        question: ListJobs,
-        wanted: impl Fn(&QueryStatus) -> bool,
-    ) -> Vec<QueryStatus> {
+    /// This coordinator's open and recent queries.
+    pub(crate) async fn own_queries(&self, ListQueries { progress, only }: &ListQueries) -> Vec<QueryStatus> {
         // Every node of every job is megabytes from a large cluster, so such requests take turns.
-        let _turn = if question.with_nodes { Some(self.node_metrics_turn.lock().await) } else { None };
-        let mut statuses: Vec<_> =
-            self.dispatcher.queries.records().iter().map(|record| record.status()).filter(wanted).collect();
-        statuses.sort_by_key(|status| status.id);
+        let with_nodes = progress.is_some_and(|question| question.with_nodes);
+        let _turn = if with_nodes { Some(self.node_metrics_turn.lock().await) } else { None };
+        let is_wanted = |it: &QueryStatus| only.as_ref().is_none_or(|only| only.binary_search(&it.id.number()).is_ok());
+        let records = self.dispatcher.queries.records();
+        let mut statuses: Vec<_> = records.iter().map(|record| record.status()).filter(is_wanted).collect();
+        if let Some(question) = progress {
+            self.add_progress(&mut statuses, *question).await;
+        }
+        statuses.iter_mut().for_each(QueryStatus::add_up_times);
+        statuses
+    }
+
+    async fn members_that_are_up(&self) -> Result<Vec<(Site, Address)>> {
+        let leader = self.locator.leader().await?;
+        let copies = leader.roster().await?.copies.into_iter().filter(|copy| copy.is_member && copy.is_up);
+        Ok(copies.map(|copy| (Site::Segment(copy.segment), leader.address_of(copy.place))).collect())
+    }
+
+    /// Adds what the sites of the running queries have done so far.
+    async fn add_progress(&self, statuses: &mut [QueryStatus], question: ListJobs) {
         let running = statuses.iter_mut().filter(|status| status.state == QueryState::Running);
         let mut running: HashMap<_, _> = running.map(|status| (status.id, status)).collect();
-
-        let copies =
-            if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
+        let uses_segments = running.values().any(|status| status.segments > 0);
+        let members = if uses_segments { self.members_that_are_up().await.unwrap_or_default() } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
-        for copy in copies.iter().filter(|copy| copy.is_member && copy.is_up) {
-            let site = Site::Segment(copy.segment);
-            let address = leader.address_of(copy.place);
+        for (site, address) in members {
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
         }
         let mut count = |site, jobs: Vec<JobProgress>| {
@@ -136,7 +162,6 @@ impl Monitor {
         while let Some((site, jobs)) = answers.next().await {
             count(site, jobs);
         }
-        statuses
     }
 
     /// The sizes of all tables, as the view sees them.

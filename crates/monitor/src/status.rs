@@ -1,17 +1,22 @@
 //! What `ledgerline status` shows beyond who is up: the metrics of the SQL views, for a caller that has no login.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dispatch::QueryState;
-use leader::{Event, Locator};
+use leader::Event;
 use memory::Broker;
 use model::Result;
 use model::call::{Call, Lane};
 use segment_api::{GetProcessHealth, ProcessHealth};
+use tokio::time::timeout;
 
+use crate::ListQueries;
 use crate::metrics::{Monitor, Process};
 
 const EVENTS: usize = 6;
+/// The caller would not wait for a standby that has just been paused. The counts are then left at zero.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// This call is sent to the leader, at its [`motion_address`](model::config::ClusterConfig::motion_address).
 pub struct GetLiveStatus;
@@ -33,21 +38,24 @@ pub struct LiveStatus {
 }
 
 /// Answers [`GetLiveStatus`] and [`GetProcessHealth`] from now on.
-pub fn serve_status(monitor: &Arc<Monitor>, locator: Arc<Locator>, broker: Arc<Broker>) {
+pub(crate) fn serve(monitor: &Arc<Monitor>, broker: Arc<Broker>) {
     monitor.network.handle(move |GetProcessHealth| std::future::ready(Ok(ProcessHealth::of_this_process(&broker))));
     let shared = monitor.clone();
-    monitor.network.handle(move |GetLiveStatus| live_status(shared.clone(), locator.clone()));
+    monitor.network.handle(move |GetLiveStatus| live_status(shared.clone()));
 }
 
-async fn live_status(monitor: Arc<Monitor>, locator: Arc<Locator>) -> Result<LiveStatus> {
-    let leader = locator.leader().await?;
-    let states: Vec<_> = monitor.dispatcher.queries.records().iter().map(|record| record.status().state).collect();
-    let count = |wanted| states.iter().filter(|state| **state == wanted).count();
+async fn live_status(monitor: Arc<Monitor>) -> Result<LiveStatus> {
+    let leader = monitor.locator.leader().await?;
+    let queries = monitor.all_queries(ListQueries { progress: None, only: None });
+    let everything = async { tokio::join!(monitor.all_sessions(), queries) };
+    let (processes, everything) = tokio::join!(monitor.processes(&leader), timeout(PATIENCE, everything));
+    let (sessions, queries) = everything.unwrap_or_default();
+    let count = |wanted| queries.iter().filter(|status| status.state == wanted).count();
     let mut events: Vec<_> = leader.history().events().rev().take(EVENTS).map(|(_, event)| event).collect();
     events.reverse();
     Ok(LiveStatus {
-        processes: monitor.processes(&leader).await,
-        sessions: monitor.sessions.all().len(),
+        processes: processes?,
+        sessions: sessions.len(),
         running: count(QueryState::Running),
         queued: count(QueryState::Queued),
         events,

@@ -33,6 +33,7 @@ mod estimate;
 mod explain;
 mod feedback;
 mod finish;
+mod format;
 mod join;
 mod locus;
 mod outline;

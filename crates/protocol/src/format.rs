@@ -14,8 +14,9 @@ use roaring::RoaringBitmap;
 
 use crate::layout::VersionedLayout;
 use crate::lineage::Lineage;
+use crate::membership::RouteTarget;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
-use crate::outcomes::Outcomes;
+use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
@@ -25,6 +26,8 @@ use crate::{
 };
 
 model::formats! {
+    enum RouteTarget { 0 => Primary(0 => tenure: Epoch), 1 => Mirror(0 => member: Member) }
+    enum TxnStatus { 0 => InProgress, 1 => Committed, 2 => Aborted, 3 => Forgotten }
     struct ClusterLayout {
         0 => hosts: Vec<Host>,
         1 => homes: Vec<[Place; 2]>,

@@ -13,6 +13,7 @@
 //! | `session` | [`Session`] and all of its methods |
 //! | `warehouse` | what the sessions of one coordinator share |
 //! | `system_views` | the relations and functions over live state, such as `pg_stat_activity` |
+//! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |
 //! | `settings`, `identity` | SET and SHOW, and the session's roles |
 //! | `login`, `parsing`, `copy_in`, `temporary`, `xact_id` | one step each, which needs no session |
@@ -21,6 +22,7 @@ mod copy_in;
 mod identity;
 mod login;
 mod parsing;
+mod provisions;
 mod session;
 mod settings;
 mod system_views;

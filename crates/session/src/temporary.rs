@@ -1,9 +1,30 @@
 //! Temporary tables are ordinary tables in a schema named for their session, which is dropped when that ends.
+//!
+//! So they are as durable as any other, and outlast a change of leader. If a session's coordinator dies, the leader
+//! drops its schema.
 
-use futures::FutureExt;
-use leader::{Changes, LeaderHandle};
+use std::sync::Arc;
+use std::time::Duration;
+
+use leader::{Changes, LeaderHandle, Locator};
 use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
 use model::{LockMode, ObjectId, Result};
+
+const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_millis(500);
+
+/// While this coordinator leads, drops the schemas of the sessions that ended without doing so.
+pub(crate) async fn drop_orphans(locator: Arc<Locator>) {
+    let is_orphan = |schema: &str| owner(schema).is_some_and(|pid| locator.has_session_ended(pid));
+    loop {
+        tokio::time::sleep(LOOK_FOR_ORPHANS_EVERY).await;
+        if let Ok(leader) = locator.leader().await
+            && leader.latest_catalog().schemas().any(|(name, _)| is_orphan(name))
+            && let Err(error) = drop_schemas(&leader, is_orphan).await
+        {
+            tracing::info!(%error, "could not yet drop the temporary tables of sessions that have ended");
+        }
+    }
+}
 
 /// Drops the chosen schemas with all that is in them.
 ///
@@ -16,22 +37,20 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
         if changes.is_empty() {
             return Ok(());
         }
-        let transaction = leader.begin();
-        transaction.wait_out_drain().await;
-        if let Some(relation) = contended {
-            transaction.lock(relation, LockMode::Exclusive).await?;
+        let transaction = leader.begin().await?;
+        if let Some(relation) = contended.take() {
+            transaction.lock(relation, LockMode::Exclusive, None).await?;
         }
-        // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
-        let try_lock = |relation| {
-            let request = tokio::task::unconstrained(transaction.lock(relation, LockMode::Exclusive));
-            matches!(request.now_or_never(), Some(Ok(())))
-        };
-        contended = changes.iter().find_map(|change| match *change {
-            CatalogChange::Drop(relation) if !try_lock(relation) => Some(relation),
-            _ => None,
-        });
+        for change in &changes {
+            if let CatalogChange::Drop(relation) = *change
+                && !transaction.lock(relation, LockMode::Exclusive, Some(Duration::ZERO)).await?
+            {
+                contended = Some(relation);
+                break;
+            }
+        }
         if contended.is_none() && changes == drops(leader.snapshot().await?.catalog(), &chosen) {
-            return transaction.commit(Changes { catalog: changes, ..Changes::default() }).await.map(drop);
+            return transaction.commit(Changes { catalog: changes, ..Changes::default() }).await;
         }
     }
 }
@@ -58,6 +77,6 @@ pub(crate) fn schema_name(pid: i32) -> String {
 }
 
 /// The session that owns a temporary schema, by its pid.
-pub(crate) fn owner(schema: &str) -> Option<i32> {
+fn owner(schema: &str) -> Option<i32> {
     schema.strip_prefix(TEMP_SCHEMA_PREFIX)?.parse().ok()
 }

@@ -3,14 +3,14 @@
 //! The segments hold a transaction's writes by statement number, and show or commit only the statements that they
 //! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::sync::{Arc, OnceLock};
 
-use dispatch::{ReadView, Statistics, Storages, Work};
+use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
 use model::catalog::{CatalogChange, Relation, Table};
-use model::{ObjectId, Result, SqlError, SqlState};
+use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::settings::Settings;
@@ -47,7 +47,7 @@ pub(crate) struct Transaction {
     snapshot: Option<Snapshot>,
     has_read: bool,
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
-    writer: OnceLock<leader::Transaction>,
+    writer: Option<leader::Transaction>,
     statements: Arc<AtomicU32>,
 }
 
@@ -67,7 +67,7 @@ impl Transaction {
             dropped_at_commit: Vec::new(),
             snapshot: None,
             has_read: false,
-            writer: OnceLock::new(),
+            writer: None,
             statements: Arc::default(),
         }
     }
@@ -94,8 +94,20 @@ impl Transaction {
         Ok(())
     }
 
-    pub(crate) fn writer(&self) -> &leader::Transaction {
-        self.writer.get_or_init(|| self.leader.begin())
+    /// Makes the transaction known to the leader, if it is not yet.
+    pub(crate) async fn writer(&mut self) -> Result<&leader::Transaction> {
+        if self.writer.is_none() {
+            self.writer = Some(self.leader.begin().await?);
+        }
+        Ok(self.writer.as_ref().expect("it has just begun"))
+    }
+
+    pub(crate) fn begun_writer(&self) -> Option<&leader::Transaction> {
+        self.writer.as_ref()
+    }
+
+    pub(crate) fn id(&self) -> Option<TxnId> {
+        self.writer.as_ref().map(leader::Transaction::id)
     }
 
     pub(crate) fn has_fixed_snapshot(&self) -> bool {
@@ -103,7 +115,7 @@ impl Transaction {
     }
 
     pub(crate) fn has_locked_or_written(&self) -> bool {
-        self.writer.get().is_some()
+        self.writer.is_some()
     }
 
     pub(crate) fn has_written(&self) -> bool {
@@ -111,7 +123,7 @@ impl Transaction {
     }
 
     pub(crate) fn locks(&self) -> HeldLocks {
-        self.writer.get().map(leader::Transaction::locks).unwrap_or_default()
+        self.writer.as_ref().map(leader::Transaction::locks).unwrap_or_default()
     }
 
     /// What a statement that starts now must see. The first fixes the snapshot of REPEATABLE READ, unless it is LOCK
@@ -128,6 +140,7 @@ impl Transaction {
     pub(crate) async fn view(&self) -> Result<ReadView> {
         let is_fresh = self.snapshot.is_none();
         let latest = self.leader.snapshot().await?;
+        self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
         let committed = match &self.snapshot {
             Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
@@ -136,14 +149,13 @@ impl Transaction {
         let snapshot = self.snapshot.clone().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = committed.with(&self.work.catalog)?;
-        let txn = self.writer.get().map(leader::Transaction::id);
         Ok(ReadView {
             leader: self.leader.clone(),
             snapshot,
             is_fresh,
             catalog,
             work: self.work.clone(),
-            txn,
+            txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,
         })
@@ -205,7 +217,7 @@ impl Transaction {
         self.work = savepoint.work.clone();
         self.has_failed = false;
         self.read_only = savepoint.read_only;
-        self.writer.get().inspect(|writer| writer.release_locks_since(&savepoint.locks));
+        self.writer.as_ref().inspect(|writer| writer.release_locks_since(&savepoint.locks));
         savepoint
     }
 
@@ -227,7 +239,7 @@ impl Transaction {
     }
 
     /// Drops the tables made ON COMMIT DROP, and then has the leader commit all the work, if there is any.
-    pub(crate) async fn commit(mut self, statistics: &Statistics) -> Result<()> {
+    pub(crate) async fn commit(mut self) -> Result<()> {
         if !self.dropped_at_commit.is_empty() {
             let view = self.view().await?;
             let mut drops = Vec::new();
@@ -236,19 +248,15 @@ impl Transaction {
             }
             self.change_catalog(&view, drops, None)?;
         }
-        if self.writer.get().is_none() && self.work.catalog.is_empty() {
-            return Ok(());
-        }
-        let writer = self.writer.take().unwrap_or_else(|| self.leader.begin());
+        let mut writer = match self.writer.take() {
+            Some(writer) => writer,
+            None if self.work.catalog.is_empty() => return Ok(()),
+            None => self.leader.begin().await?,
+        };
         let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
-        let changes_catalog = !catalog.is_empty();
+        changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
         writer
-            .commit(Changes { writes: statements, storages: changed_rows.keys().flatten().copied().collect(), catalog })
-            .await?;
-        changed_rows.into_iter().for_each(|(storages, rows)| statistics.note_commit(storages, rows));
-        if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
-            statistics.forget_all_but(snapshot.catalog());
-        }
-        Ok(())
+            .commit(Changes { writes: statements, storages: changed_rows.into_keys().flatten().collect(), catalog })
+            .await
     }
 }

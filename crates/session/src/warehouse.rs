@@ -1,17 +1,16 @@
 //! What the sessions of one coordinator share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use dispatch::Dispatcher;
 use interconnect::Network;
-use leader::{Coordinator, LeaderHandle, Leadership, Locator};
+use leader::{Coordinator, LeaderHandle, Locator};
 use memory::Broker;
-use model::Result;
 use model::call::Address;
-use model::catalog::Catalog;
 use model::config::ClusterConfig;
-use monitor::{Handle, Monitor};
+use model::{CoordinatorId, Result};
+use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry};
 use crate::parsing::ParseQueue;
@@ -24,8 +23,6 @@ pub struct Warehouse {
     pub(crate) broker: Arc<Broker>,
     pub(crate) parse_queue: ParseQueue,
     entry: Entry,
-    /// The latest term in which [`Warehouse::tidy_once_a_term`] has run.
-    tidied_term: AtomicU64,
 }
 
 impl Warehouse {
@@ -38,11 +35,12 @@ impl Warehouse {
         entry: Entry,
     ) -> Arc<Warehouse> {
         let parse_queue = ParseQueue::new(config.coordinator_memory.bytes());
-        let locator = Arc::new(Locator::new(coordinator, &config));
+        let locator = Locator::start(coordinator, network.clone(), &config);
         let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
-        let monitor = Arc::new(Monitor::new(dispatcher.clone(), network, locator.coordinator().id()));
-        monitor::serve_status(&monitor, locator.clone(), broker.clone());
-        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry, tidied_term: AtomicU64::new(0) })
+        let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone());
+        tokio::spawn(temporary::drop_orphans(locator.clone()));
+        tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
+        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry })
     }
 
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.
@@ -50,9 +48,9 @@ impl Warehouse {
         self.locator.coordinator()
     }
 
-    /// Who leads, once any election is over. Never [`Leadership::Unknown`].
-    pub async fn settled_leadership(&self) -> Result<Leadership> {
-        self.locator.settled_leadership().await
+    /// Waits out any election. Returns the leader if a new client is to be forwarded to it, rather than served here.
+    pub async fn leader_to_forward_to(&self) -> Result<Option<CoordinatorId>> {
+        self.locator.leader_to_forward_to().await
     }
 
     pub(crate) async fn leader(&self) -> Result<LeaderHandle> {
@@ -65,20 +63,18 @@ impl Warehouse {
         Ok(self.entry.demand(name, snapshot.catalog()))
     }
 
-    /// Other coordinators may have led since this one did: drops their sessions' temporary tables, and the
-    /// statistics that their commits made stale.
-    pub(crate) fn tidy_once_a_term(self: &Arc<Self>, leader: &LeaderHandle) {
-        if self.tidied_term.fetch_max(leader.term().0, Relaxed) < leader.term().0 {
-            self.dispatcher.statistics.forget_all_but(&Catalog::default());
-            let warehouse = self.clone();
-            let leader = leader.clone();
-            let is_orphan =
-                move |schema: &str| temporary::owner(schema).is_some_and(|pid| warehouse.session(pid).is_none());
-            tokio::spawn(async move { temporary::drop_schemas(&leader, is_orphan).await });
-        }
+    /// Carries out a client's cancel request, which may have come to another coordinator than its session's.
+    pub async fn cancel(&self, pid: i32, secret: i32) {
+        self.monitor.signal(pid, Signal::CancelWithSecret(secret)).await;
     }
+}
 
-    pub fn session(&self, pid: i32) -> Option<Arc<Handle>> {
-        self.monitor.sessions.get(pid)
+/// Their clients connect again, and are then forwarded to the leader.
+async fn end_sessions_while_unfit(locator: Arc<Locator>, monitor: Arc<Monitor>) {
+    loop {
+        let reason =
+            format!("terminating connection because its coordinator cannot serve it: {}", locator.found_unfit().await);
+        monitor.sessions.all().iter().for_each(|session| session.terminate(&reason));
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

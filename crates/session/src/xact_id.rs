@@ -1,8 +1,9 @@
 //! Transaction ids as clients see them: `pg_current_xact_id` before COMMIT, and `pg_xact_status` if its answer is lost.
 
-use leader::LeaderHandle;
 use model::{Result, SqlError, SqlState, Term, TxnId, Value};
 use protocol::TxnStatus;
+
+use crate::provisions::Supply;
 
 /// The low bits are the count, and the high ones the term. The log knows the nonce.
 pub(crate) fn number(txn: TxnId) -> i128 {
@@ -10,7 +11,7 @@ pub(crate) fn number(txn: TxnId) -> i128 {
 }
 
 /// `None` if the id is NULL, or too old to tell.
-pub(crate) fn status(leader: &LeaderHandle, id: &Value) -> Result<Option<&'static str>> {
+pub(crate) fn status(supply: &Supply, id: &Value) -> Result<Option<&'static str>> {
     let number = match id {
         Value::Null => return Ok(None),
         Value::Int(number) => u64::try_from(*number).ok(),
@@ -23,7 +24,7 @@ pub(crate) fn status(leader: &LeaderHandle, id: &Value) -> Result<Option<&'stati
     if number >> TxnId::COUNT_BITS == 0 {
         return Ok(matches!(number, 1 | 2).then_some("committed"));
     }
-    let status = leader.transaction_status(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
+    let status = supply.transaction_status(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
     Ok(match status.ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
         TxnStatus::InProgress => Some("in progress"),
         TxnStatus::Committed => Some("committed"),

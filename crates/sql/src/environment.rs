@@ -1,8 +1,8 @@
 //! What binding needs from the session.
 
-use model::catalog::{Catalog, Numbering};
+use model::catalog::Catalog;
 use model::scram::Salt;
-use model::{Result, RoleId, Type, Value};
+use model::{ObjectId, Result, RoleId, Type, Value};
 
 pub trait Environment {
     /// At the statement's snapshot, with the transaction's own changes.
@@ -28,7 +28,9 @@ pub trait Environment {
     fn new_table_partitions(&self) -> u32 {
         1
     }
-    fn numbering(&self) -> &Numbering;
+    /// An id that no schema, relation or part of one has.
+    fn fresh_object(&self) -> ObjectId;
+    fn fresh_role(&self) -> Result<RoleId>;
     /// Random bytes, to hash a password with.
     fn fresh_salt(&self) -> Salt;
     /// The value as SHOW would spell it, if there is such a setting and the current user may change it.

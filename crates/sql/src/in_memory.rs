@@ -89,8 +89,12 @@ impl Environment for InMemory {
         self.new_table_segments.unwrap_or(self.segments())
     }
 
-    fn numbering(&self) -> &Numbering {
-        &self.numbering
+    fn fresh_object(&self) -> model::ObjectId {
+        self.numbering.fresh_object(self.catalog())
+    }
+
+    fn fresh_role(&self) -> Result<RoleId> {
+        self.numbering.fresh_role(self.catalog())
     }
 
     fn fresh_salt(&self) -> Salt {

@@ -135,6 +135,17 @@ impl Cluster {
         eventually("a coordinator accepts a client", async || Session::open(&dsn).await.ok()).await
     }
 
+    /// Connects to the coordinator on this host, and to no other.
+    pub async fn connect_at(&self, host: &str) -> Session {
+        let dsn = self.dsn_at(host, "ledgerline");
+        eventually("the coordinator accepts a client", async || Session::open(&dsn).await.ok()).await
+    }
+
+    pub fn dsn_at(&self, host: &str, user: &str) -> String {
+        let host = self.config.hosts.iter().find(|it| it.name == host).expect("a host of the cluster");
+        format!("postgresql://{user}@127.0.0.1:{}/ledgerline", host.port)
+    }
+
     /// Copies a folder, as a backup would.
     pub fn back_up(&self, dir: &Path, name: &str) {
         let copied = Command::new("cp").arg("-a").arg(dir).arg(self.scratch(name)).status();

@@ -223,21 +223,14 @@ async fn a_session_whose_temporary_table_went_in_a_failover_does_not_fall_throug
     owner.run("CREATE TABLE t AS SELECT 1 AS n; CREATE TEMPORARY TABLE t (n int)").await;
     let temporary = format!("TABLE pg_temp_{}.t", owner.value("SELECT pg_backend_pid()").await);
 
-    // The session lies idle while the others lead, until its own coordinator is elected again.
-    let mut leader = cluster.status().await.one(Role::Coordinator).clone();
-    loop {
-        leader.alone().pause();
-        let successor = |process: &testbed::Process| process.role == Role::Coordinator && process.host != leader.host;
-        let status = cluster.await_status("another leads", |status| status.processes.iter().any(successor)).await;
-        leader.alone().resume();
-        leader = status.select(successor).0.remove(0);
-        cluster.await_health().await;
-        let other = cluster.connect().await;
-        eventually("the table is dropped", async || other.try_rows(&temporary).await.err()).await;
-        if leader.host == home {
-            break;
-        }
-    }
+    // The session's coordinator sleeps for so long that another takes over, and gives the session up.
+    let status = cluster.status().await;
+    let sleeper = status.one(Role::Coordinator).alone();
+    let other = cluster.connect_at(&status.one(Role::Standby).host).await;
+    sleeper.pause();
+    let is_gone = async || other.try_rows(&temporary).await.err().filter(|error| sqlstate(error) == Some("42P01"));
+    eventually("the table is dropped", is_gone).await;
+    sleeper.resume();
     assert!(owner.try_rows("DELETE FROM t").await.is_err());
     assert_eq!(cluster.connect().await.value("SELECT count(*) FROM t").await, "1");
 }

@@ -21,6 +21,7 @@ mod releases;
 mod restart;
 mod resumption;
 mod rewrites;
+mod sessions;
 mod takeover;
 mod upgrade;
 mod workload;

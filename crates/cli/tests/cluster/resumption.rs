@@ -9,9 +9,9 @@ use crate::LEDGERLINE;
 
 /// The one host of four that has no coordinator.
 const SEGMENT_HOST: &str = "h3";
-const ROWS: usize = 120_000;
+pub const ROWS: usize = 120_000;
 
-async fn loaded_cluster() -> Cluster {
+pub async fn loaded_cluster() -> Cluster {
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
     let rows = format!("SELECT n, n % 7 AS tie, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
     cluster.connect().await.run(&format!("CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
@@ -19,29 +19,28 @@ async fn loaded_cluster() -> Cluster {
 }
 
 /// With small buffers, the segments are still at work when a reader has had its first rows.
-async fn reader(cluster: &Cluster, settings: &str) -> Session {
-    let session = cluster.connect().await;
+async fn reader(session: Session, settings: &str) -> Session {
     session.run(&format!("SET ledgerline.motion_buffer_bytes = 16384; {settings}")).await;
     session
 }
 
-struct Cursor {
-    session: Session,
+pub struct Cursor {
+    pub session: Session,
     /// The first column of each row so far.
-    numbers: Vec<usize>,
+    pub numbers: Vec<usize>,
 }
 
 impl Cursor {
     /// The query's rows must be wide.
-    async fn open(cluster: &Cluster, settings: &str, query: &str) -> Cursor {
-        let session = reader(cluster, settings).await;
+    pub async fn open(session: Session, settings: &str, query: &str) -> Cursor {
+        let session = reader(session, settings).await;
         session.run(&format!("BEGIN; DECLARE c CURSOR FOR {query}")).await;
         let mut cursor = Cursor { session, numbers: Vec::new() };
         cursor.fetch("5000").await.unwrap();
         cursor
     }
 
-    async fn fetch(&mut self, count: &str) -> Result<(), String> {
+    pub async fn fetch(&mut self, count: &str) -> Result<(), String> {
         let rows = self.session.try_rows(&format!("FETCH {count} FROM c")).await;
         let rows = rows.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())?;
         self.numbers.extend(rows.iter().map(|row| leading_number(row)));
@@ -54,7 +53,7 @@ fn leading_number(row: &str) -> usize {
 }
 
 #[track_caller]
-fn assert_each_row_once(numbers: &[usize]) {
+pub fn assert_each_row_once(numbers: &[usize]) {
     assert_eq!((numbers.len(), numbers.iter().collect::<HashSet<_>>().len()), (ROWS, ROWS));
 }
 
@@ -77,7 +76,7 @@ async fn cursors_go_on_across_a_killed_host_and_then_a_paused_one() {
         ("", "SELECT min(n), repeat(hash, 8) FROM t GROUP BY 2"),
         ("", "SELECT n % 2, repeat('x', 256) || tie * 0 FROM t"),
     ] {
-        cursors.push(Cursor::open(&cluster, settings, query).await);
+        cursors.push(Cursor::open(cluster.connect().await, settings, query).await);
     }
     // A new run must not see this.
     cluster.connect().await.run("UPDATE t SET hash = '' WHERE n % 3 = 0").await;
@@ -105,7 +104,7 @@ async fn cursors_go_on_across_a_killed_host_and_then_a_paused_one() {
 #[tokio::test]
 async fn an_export_goes_on_across_a_paused_host() {
     let cluster = loaded_cluster().await;
-    let session = reader(&cluster, "").await;
+    let session = reader(cluster.connect().await, "").await;
     let mut data = Box::pin(session.copy_out("COPY (SELECT n, repeat(hash, 16) FROM t) TO STDOUT").await.unwrap());
     let mut text = data.next().await.unwrap().unwrap().to_vec();
     let host = cluster.status().await.on_host(SEGMENT_HOST);
@@ -131,7 +130,7 @@ async fn a_result_that_cannot_be_repeated_fails_with_a_retryable_error() {
             "SELECT n, repeat(hash, 8), (SELECT max(attempt) FROM gp_stat_queries WHERE pid = pg_backend_pid()) FROM t",
         ),
     ] {
-        cursors.push(Cursor::open(&cluster, settings, query).await);
+        cursors.push(Cursor::open(cluster.connect().await, settings, query).await);
     }
     cluster.status().await.on_host(SEGMENT_HOST).kill();
     for cursor in &mut cursors {

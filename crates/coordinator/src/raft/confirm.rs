@@ -39,6 +39,19 @@ pub enum Verdict {
     Unknown,
 }
 
+/// A coordinator's word that it was in this term, at some moment after a question was put.
+#[derive(Clone, Copy, Debug)]
+pub struct Attestation {
+    pub(crate) term: Term,
+    pub(crate) fence: Fence,
+}
+
+impl Attestation {
+    pub fn coordinator(&self) -> CoordinatorId {
+        self.fence.from
+    }
+}
+
 /// Like a vote, the answer waits until this coordinator has recovered whatever its disk forgot.
 pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
     let store = store.clone();
@@ -46,6 +59,19 @@ pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
 }
 
 impl ReplicatedLog {
+    pub fn attest(&self) -> Attestation {
+        let fence = Fence { from: self.peers.me, generations: self.peers.generations() };
+        Attestation { term: self.store.image().term(), fence }
+    }
+
+    /// Whether the attestation proves what [`ReplicatedLog::confirm`] would, as of when it was made.
+    pub fn is_confirmed_by(&self, term: Term, attestation: Attestation) -> bool {
+        attestation.coordinator() != self.peers.me
+            && self.peers.check_fence(Some(attestation.fence)).is_ok()
+            && attestation.term == term
+            && self.store.image().term() == term
+    }
+
     pub async fn confirm(&self, term: Term) -> Verdict {
         let mut answers: FuturesUnordered<_> = self.peers.others().map(|peer| self.term_of(peer)).collect();
         while let Some(answer) = answers.next().await {

@@ -36,7 +36,7 @@ use protocol::{Command, Rejection};
 use tokio::sync::{SetOnce, watch};
 
 pub use self::bounds::check_size;
-pub use self::confirm::Verdict;
+pub use self::confirm::{Attestation, Verdict};
 use self::disk::Disk;
 pub use self::election::{IsCoordinatorStarved, Punctuality};
 pub use self::fence::Fence;

@@ -48,7 +48,8 @@ impl Cuts {
         self.benched.contains(&host)
     }
 
-    /// The host with most cuts goes first. Among equals it is the one with fewest primaries, so a choice stays made.
+    /// The host with most cuts goes first. Among equals it is one without a coordinator, whose sessions must reach every
+    /// primary, and then the one with fewest primaries, so a choice stays made.
     fn one_end_of_each(&self, state: &ClusterState) -> BTreeSet<HostId> {
         let mut cuts: Vec<_> = self.last_reported.keys().collect();
         let mut primaries = BTreeMap::<HostId, i32>::new();
@@ -60,7 +61,9 @@ impl Cuts {
         loop {
             let mut ends = BTreeMap::<HostId, usize>::new();
             cuts.iter().copied().flatten().for_each(|host| *ends.entry(*host).or_default() += 1);
-            let worst = ends.into_iter().max_by_key(|(host, ends)| (*ends, -primaries.get(host).unwrap_or(&0)));
+            let worst = ends.into_iter().max_by_key(|(host, ends)| {
+                (*ends, !state.layout().coordinators.contains(host), -primaries.get(host).unwrap_or(&0))
+            });
             let Some((host, _)) = worst else { return benched };
             cuts.retain(|cut| !cut.contains(&host));
             benched.insert(host);

@@ -4,11 +4,12 @@ use model::catalog::CatalogChange;
 use model::{Result, SqlError, SqlState};
 use monitor::TransactionStatus as Status;
 
-use super::Session;
 use super::statements::Outcome;
+use super::{Session, TempSchema};
 use crate::settings::Settings;
 use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
+use crate::transaction::Transaction;
 
 impl Session {
     /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
@@ -51,14 +52,27 @@ impl Session {
             return Err(error);
         }
         let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
-        let is_temp_schema = |change: &CatalogChange| matches!(change, CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema);
-        if transaction.work.catalog.iter().any(is_temp_schema) {
-            self.temp_tables_since = Some(transaction.leader.term());
-        }
+        let temp_schema_exists = transaction.work.catalog.iter().rev().find_map(|change| match change {
+            CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema => Some(true),
+            CatalogChange::DropSchema { name } if *name == self.temp_schema => Some(false),
+            _ => None,
+        });
         let settings_before = transaction.settings_before.take();
-        let outcome = transaction.commit(&self.warehouse.dispatcher.statistics).await;
+        let outcome = transaction.commit().await;
+        if let Some(exists) = temp_schema_exists {
+            self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
+        }
         self.end_transaction(outcome.is_ok(), settings_before);
         outcome
+    }
+
+    /// Called before the client is told that the session is ready, so that it finds its rolled-back locks free.
+    pub async fn await_rollback(&mut self) {
+        match self.transaction.as_ref().and_then(Transaction::begun_writer) {
+            // If that failed, the next statement says so.
+            Some(writer) => drop(writer.await_releases().await),
+            None => self.leader.await_rollbacks().await,
+        }
     }
 
     pub fn roll_back(&mut self) {

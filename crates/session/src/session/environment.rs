@@ -1,18 +1,18 @@
 //! What the binder may ask of a session.
 
 use dispatch::ReadView;
-use model::catalog::{Catalog, Numbering, Privileges};
+use model::catalog::{Catalog, Privileges};
 use model::scram::Salt;
-use model::{Result, RoleId, Type, Value};
+use model::{ObjectId, Result, RoleId, Type, Value};
 
 use super::Session;
+use crate::provisions::Supply;
 use crate::settings::{self, SERVER_VERSION};
-use crate::transaction::Transaction;
 use crate::xact_id;
 
 pub(crate) struct Environment<'a> {
     pub session: &'a Session,
-    pub transaction: &'a Transaction,
+    pub supply: Supply<'a>,
     pub view: &'a ReadView,
     pub context: expr::Context,
 }
@@ -51,11 +51,11 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn fresh_id(&self) -> u64 {
-        self.transaction.leader.fresh_id()
+        self.supply.fresh_storage()
     }
 
     fn segments(&self) -> u16 {
-        self.transaction.leader.segments()
+        self.view.leader.segments()
     }
 
     fn new_table_segments(&self) -> u16 {
@@ -66,8 +66,12 @@ impl sql::Environment for Environment<'_> {
         self.session.settings.table_partitions()
     }
 
-    fn numbering(&self) -> &Numbering {
-        self.transaction.leader.numbering()
+    fn fresh_object(&self) -> ObjectId {
+        self.supply.fresh_object(self.catalog())
+    }
+
+    fn fresh_role(&self) -> Result<RoleId> {
+        self.supply.fresh_role(self.catalog())
     }
 
     fn fresh_salt(&self) -> Salt {
@@ -101,12 +105,10 @@ impl sql::Environment for Environment<'_> {
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
                 let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };
-                (Value::Int(xact_id::number(self.transaction.writer().id())), ty)
+                (Value::Int(xact_id::number(self.supply.txn())), ty)
             }
             ("pg_xact_status" | "txid_status", [(id, _)]) => {
-                return Some(
-                    xact_id::status(&self.transaction.leader, id).map(|status| text(status.map(str::to_owned))),
-                );
+                return Some(xact_id::status(&self.supply, id).map(|status| text(status.map(str::to_owned))));
             }
             _ => return None,
         }))

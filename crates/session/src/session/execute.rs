@@ -11,9 +11,10 @@ use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
 use super::statements::{Outcome, verb_name};
-use super::{ENTRY_BYTES, Prepared, Session};
+use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
 use crate::parsing::Script;
+use crate::provisions::{Provisions, Shortage};
 use crate::system_views::pg_settings::{self, Assignment, StatementSettings};
 use crate::system_views::{LISTING, Live, MODULES, Watcher};
 use crate::transaction::Transaction;
@@ -56,9 +57,9 @@ impl Session {
             None => (types.to_vec(), None),
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
             Some((parsed, None)) => {
-                self.begin_statement(None).await?;
+                self.begin_statement(None)?;
                 let view = self.view_for(parsed).await?;
-                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types))?;
+                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types), &Provisions::default()).0?;
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
@@ -133,13 +134,20 @@ impl Session {
         parameters: &[(Value, Type)],
     ) -> Result<(Statement, Option<ReadView>)> {
         let session_statement = parsed.as_session_statement();
-        self.begin_statement(session_statement.as_ref()).await?;
+        self.begin_statement(session_statement.as_ref())?;
         if let Some(statement) = session_statement {
             return Ok((statement, None));
         }
         let mut view = self.view_for(parsed).await?;
+        let mut provisions = Provisions::default();
         loop {
-            let (mut bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            let (mut bound, memory) = match self.bind(parsed, &view, Parameters::Values(parameters), &provisions) {
+                (_, Some(shortage)) => {
+                    provisions.fetch(shortage, self.open_transaction()).await?;
+                    continue;
+                }
+                (bound, None) => bound?,
+            };
             pg_settings::order_reads(&mut bound.statement)?;
             if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
                 self.handle.activity().waits_for_lock = true;
@@ -160,10 +168,10 @@ impl Session {
         }
     }
 
-    async fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
+    fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
         if self.transaction.is_none() {
-            let leader = self.warehouse.leader().await?;
+            let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);
         }
@@ -178,24 +186,36 @@ impl Session {
 
     async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
         let view = self.open_transaction().view_for(statement).await?;
-        // A new leader drops the temporary tables of earlier terms. Were the session to go on, their names might find permanent tables.
-        let has_outlived_term = self.temp_tables_since.is_some_and(|term| term != view.leader.term());
-        if has_outlived_term && !view.catalog.has_schema(&self.temp_schema) {
+        // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
+        // on, their names might find permanent tables.
+        let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
+        if has_temp_schema && self.temp_schema_state == TempSchema::InDoubt {
+            self.temp_schema_state = TempSchema::Made;
+        } else if !has_temp_schema && self.temp_schema_state == TempSchema::Made {
             let message = "terminating connection because its temporary tables were lost in a failover";
             return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
         }
         Ok(view)
     }
 
-    fn bind(&self, parsed: &Parsed, view: &ReadView, parameters: Parameters) -> Result<(Bound, Reservation)> {
-        let transaction = self.transaction.as_ref().expect("a statement has begun");
-        self.memory.reservation().weigh(|| {
-            sql::bind(
-                parsed,
-                &Environment { session: self, transaction, view, context: self.context_at(view) },
-                parameters,
-            )
-        })
+    /// If there is a shortage, the result was made with placeholders.
+    fn bind(
+        &self,
+        parsed: &Parsed,
+        view: &ReadView,
+        parameters: Parameters,
+        provisions: &Provisions,
+    ) -> (Result<(Bound, Reservation)>, Option<Shortage>) {
+        let txn = self.transaction.as_ref().and_then(Transaction::id);
+        let mut shortage = None;
+        let bound = self.memory.reservation().weigh(|| {
+            let supply = provisions.supply(txn);
+            let environment = Environment { session: self, supply, view, context: self.context_at(view) };
+            let bound = sql::bind(parsed, &environment, parameters);
+            shortage = environment.supply.shortage();
+            bound
+        });
+        (bound, shortage)
     }
 
     /// Whether the statement writes, having checked that it may.
@@ -218,14 +238,14 @@ impl Session {
     }
 
     async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
-        let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
+        let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
-        let transaction = &*self.open_transaction();
-        let writer = transaction.writer();
-        writer.wait_out_drain().await;
+        let transaction = self.open_transaction();
+        let writer = transaction.writer().await?;
         for &(object, mode) in locks {
-            let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-            tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
+            if !writer.lock(object, mode, patience).await? {
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+            }
         }
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
         if transaction.has_fixed_snapshot() {

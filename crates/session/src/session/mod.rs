@@ -19,8 +19,9 @@ use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use dispatch::{Fields, Rows};
+use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
-use model::{Result, RoleId, SqlError, SqlState, Term, Type};
+use model::{Result, RoleId, SqlError, SqlState, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
@@ -37,6 +38,7 @@ pub const ENTRY_BYTES: usize = 1 << 10;
 
 pub struct Session {
     warehouse: Arc<Warehouse>,
+    leader: LeaderHandle,
     /// Accounts for all that the client makes this process hold, outside the executor.
     memory: Account,
     /// Accounts for the syntax trees that are being run. A PREPARE among them keeps them.
@@ -59,11 +61,19 @@ pub struct Session {
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
-    /// The term in which it made its temporary schema, or tried to.
-    temp_tables_since: Option<Term>,
+    temp_schema_state: TempSchema,
     context: expr::Context,
     handle: Arc<Handle>,
     guard: Guard,
+    _seat: Seat,
+}
+
+/// Whether the session's temporary schema has been committed.
+#[derive(Clone, Copy, PartialEq)]
+enum TempSchema {
+    Absent,
+    InDoubt,
+    Made,
 }
 
 struct Cursor {
@@ -96,8 +106,8 @@ impl Session {
         let leader = warehouse.leader().await?;
         let role = login.role_in(leader.snapshot().await?.catalog())?.clone();
         let settings = Settings::at_startup(&role, settings)?;
-        warehouse.tidy_once_a_term(&leader);
-        let handle = warehouse.monitor.sessions.register(&role)?;
+        let seat = leader.open_session(&role).await?;
+        let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
         Ok(Session {
             temp_schema: crate::temporary::schema_name(handle.pid),
@@ -107,6 +117,7 @@ impl Session {
             script_has_several: false,
             bound_memory: None,
             warehouse,
+            leader,
             database,
             settings,
             handle,
@@ -118,7 +129,8 @@ impl Session {
             notices: Vec::new(),
             transactions_ended: 0,
             savepoints_made: 0,
-            temp_tables_since: None,
+            temp_schema_state: TempSchema::Absent,
+            _seat: seat,
             context: expr::Context::default(),
         })
     }
@@ -142,7 +154,7 @@ impl Session {
     }
 
     pub fn show_client(&self, address: SocketAddr) {
-        self.handle.activity().client = Some(address);
+        self.handle.activity().client = Some((address.ip().to_string(), address.port()));
     }
 
     /// The protocol's Execute has come, perhaps long after its Parse.
@@ -232,11 +244,11 @@ impl Session {
     }
 
     async fn drop_temp_tables(&mut self) -> Result<()> {
-        if self.temp_tables_since.is_some() {
-            crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema)
-                .await?;
-            // If the wait for a lock was cancelled, they are still to be dropped when the session ends.
-            self.temp_tables_since = None;
+        if self.temp_schema_state != TempSchema::Absent {
+            // If the wait for a lock is cancelled, they are still to be dropped when the session ends.
+            self.temp_schema_state = TempSchema::InDoubt;
+            crate::temporary::drop_schemas(&self.leader, |schema| schema == self.temp_schema).await?;
+            self.temp_schema_state = TempSchema::Absent;
         }
         Ok(())
     }
@@ -245,7 +257,7 @@ impl Session {
     pub async fn close(mut self) {
         self.roll_back();
         if let Err(error) = self.drop_temp_tables().await {
-            tracing::info!(%error, "temporary tables are left for the next leader to drop");
+            tracing::info!(%error, "temporary tables are left for the leader to drop");
         }
     }
 }

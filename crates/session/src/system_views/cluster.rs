@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use leader::{Change, Event};
-use model::HostId;
 use model::config::COORDINATORS;
+use model::{HostId, Result};
 use monitor::{Process, ProcessKind};
 use protocol::ClusterLayout;
 use system::{Module, NULL, relation};
@@ -18,7 +18,7 @@ const NO_SEGMENT: i32 = -1;
 pub(crate) const CLUSTER: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_segment_configuration(12220), |live|
-            for process in live.watcher.monitor.processes(&live.watcher.view.leader).await => {
+            for process in live.watcher.monitor.processes(&live.watcher.view.leader).await? => {
                 dbid: Int4 = dbid(&process.kind, &live.watcher.layout()),
                 content: Int4 = match &process.kind {
                     ProcessKind::Coordinator { .. } => NO_SEGMENT,
@@ -51,7 +51,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 damaged_files: Int8 = process.health.and_then(|health| Some(health.integrity?.damaged_files)),
             }
         ),
-        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event, dbid) in live.watcher.events() => {
+        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event, dbid) in live.watcher.events().await? => {
             time: TimestampTz = timestamp(event.at),
             dbid: Int4 = *dbid,
             desc: Text = event.change.describe(&live.watcher.layout()),
@@ -74,16 +74,16 @@ impl Watcher {
     }
 
     /// Each with its number and its process's `dbid`. An event does not record a slot, so a copy's is looked up as of now.
-    fn events(&self) -> Vec<(u64, Event, Option<u32>)> {
+    async fn events(&self) -> Result<Vec<(u64, Event, Option<u32>)>> {
+        let copies = self.view.leader.roster().await?.copies.into_iter();
         let layout = self.layout();
-        let copies = self.view.leader.roster().copies.into_iter();
         let copies: HashMap<_, _> =
             copies.map(|copy| ((copy.segment, copy.place.host), dbid(&ProcessKind::Copy(copy), &layout))).collect();
         let dbid_of = |change| match change {
             Change::Elected(id) => Some(dbid(&ProcessKind::Coordinator { id, leads: true }, &layout)),
             Change::Copy { segment, host, .. } => copies.get(&(segment, host)).copied(),
         };
-        self.view.leader.history().events().map(|(number, event)| (number, event, dbid_of(event.change))).collect()
+        Ok(self.view.leader.history().events().map(|(number, event)| (number, event, dbid_of(event.change))).collect())
     }
 }
 

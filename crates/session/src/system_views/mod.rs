@@ -20,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use dispatch::ReadView;
 use memory::Global;
 use model::{ObjectId, RoleId};
-use monitor::{Monitor, TableSize};
+use monitor::{Monitor, SessionStatus, TableSize};
 use system::{Listing, Module};
 use tokio::sync::OnceCell;
 
@@ -55,11 +55,21 @@ pub(crate) struct Watcher {
     has_cancelled_itself: AtomicBool,
     /// The tables' sizes are measured once, however many rows ask for them.
     sizes: OnceCell<HashMap<ObjectId, TableSize>>,
+    /// The sessions that a function may signal, listed once before the statement runs.
+    sessions: OnceCell<Vec<SessionStatus>>,
 }
 
 impl Watcher {
     pub(crate) fn new(monitor: Arc<Monitor>, view: ReadView, role: RoleId, pid: i32) -> Watcher {
-        Watcher { monitor, view, role, pid, has_cancelled_itself: false.into(), sizes: OnceCell::new() }
+        Watcher {
+            monitor,
+            view,
+            role,
+            pid,
+            has_cancelled_itself: false.into(),
+            sizes: OnceCell::new(),
+            sessions: OnceCell::new(),
+        }
     }
 
     fn may_watch(&self, user: RoleId) -> bool {

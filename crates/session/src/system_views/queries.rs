@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use dispatch::{DURATIONS, QueryState, QueryStatus, Stage, Total};
+use dispatch::{QueryStatus, Stage};
 use executor::ListJobs;
 use model::{Site, SqlState};
+use monitor::ListQueries;
 use planner::{NodeActuals, OutlineNode};
 use system::{Module, relation};
 
@@ -13,7 +14,7 @@ use super::{Live, Watcher, milliseconds, skew, timestamp, two_places};
 pub(crate) const QUERIES: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_stat_queries(12210), |live|
-            for status in live.watcher.queries(ListJobs { with_nodes: false }).await => {
+            for status in live.watcher.queries(Some(ListJobs { with_nodes: false })).await => {
                 query_id: Int8 = status.id.number(),
                 pid: Int4 = status.origin.pid,
                 usename: Name = &status.origin.user,
@@ -34,7 +35,7 @@ pub(crate) const QUERIES: Module<Live> = Module {
             }
         ),
         relation!(pg_catalog.gp_stat_query_nodes(12211), |live|
-            for (query, node, actuals) in nodes(live.watcher.queries(ListJobs { with_nodes: true }).await) => {
+            for (query, node, actuals) in nodes(live.watcher.queries(Some(ListJobs { with_nodes: true })).await) => {
                 query_id: Int8 = *query,
                 stage: Int4 = node.stage,
                 node: Int4 = node.id.0,
@@ -53,7 +54,7 @@ pub(crate) const QUERIES: Module<Live> = Module {
                 width: Int8 = u64::from(node.width),
             }
         ),
-        relation!(pg_catalog.gp_stat_query_totals(12212), |live| for (ending, bound, total) in live.watcher.totals() => {
+        relation!(pg_catalog.gp_stat_query_totals(12212), |live| for (ending, bound, total) in live.watcher.monitor.all_totals().await => {
             outcome: Text = ending.name(),
             up_to_seconds: Float8 = *bound,
             queries: Int8 = total.queries,
@@ -61,7 +62,7 @@ pub(crate) const QUERIES: Module<Live> = Module {
             queued_ms: Float8 = milliseconds(total.queued),
         }),
         relation!(pg_catalog.gp_stat_query_stages(12213), |live|
-            for (query, stage) in live.watcher.stages() => {
+            for (query, stage) in live.watcher.stages().await => {
                 query_id: Int8 = *query,
                 stage: Int4 = stage.id.0,
                 attempt: Int4 = stage.attempt + 1,
@@ -75,24 +76,18 @@ pub(crate) const QUERIES: Module<Live> = Module {
 };
 
 impl Watcher {
-    async fn queries(&self, question: ListJobs) -> Vec<QueryStatus> {
-        self.monitor.queries(&self.view.leader, question, |status| self.may_watch(status.origin.role)).await
+    async fn queries(&self, progress: Option<ListJobs>) -> Vec<QueryStatus> {
+        let mut queries = self.monitor.all_queries(ListQueries { progress, only: None }).await;
+        queries.retain(|status| self.may_watch(status.origin.role));
+        queries
     }
 
-    fn stages(&self) -> Vec<(u64, Stage)> {
+    async fn stages(&self) -> Vec<(u64, Stage)> {
         let mut rows = Vec::new();
-        for record in self.monitor.dispatcher.queries.records() {
-            let status = record.status();
-            if let Some(stages) = status.stages.filter(|_| self.may_watch(status.origin.role)) {
-                rows.extend(stages.iter().map(|stage| (status.id.number(), stage.clone())));
-            }
+        for QueryStatus { id, stages, .. } in self.queries(None).await {
+            rows.extend(stages.iter().flat_map(|stages| stages.iter()).map(|stage| (id.number(), stage.clone())));
         }
         rows
-    }
-
-    fn totals(&self) -> Vec<(QueryState, f64, Total)> {
-        let all = QueryState::ENDINGS.into_iter().flat_map(|ending| (0..DURATIONS.len()).map(move |at| (ending, at)));
-        all.map(|(ending, at)| (ending, DURATIONS[at], self.monitor.dispatcher.queries.total(ending, at))).collect()
     }
 }
 

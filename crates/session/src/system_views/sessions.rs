@@ -1,14 +1,14 @@
 //! Who is connected and what they are doing, and the functions that stop them.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use dispatch::{QueryState, QueryStatus};
 use executor::ListJobs;
+use expr::system::Pending;
 use model::catalog::DATABASE;
-use model::{Result, SqlError, Type, Value};
-use monitor::{Activity, CopyKind, Handle, TransactionStatus};
+use model::{Result, RoleId, SqlError, Type, Value};
+use monitor::{Activity, CopyKind, ListQueries, SessionStatus, Signal, TransactionStatus};
 use system::{Args, Module, NULL, function, relation};
 
 use super::{Live, Watcher, timestamp, two_places};
@@ -18,14 +18,14 @@ pub(crate) const SESSIONS: Module<Live> = Module {
         relation!(pg_catalog.pg_stat_activity(12200), |live| for backend in live.watcher.backends(|_| true).await => {
             datid: Oid = DATABASE,
             datname: Name = &*backend.activity.database,
-            pid: Int4 = backend.handle.pid,
+            pid: Int4 = backend.pid,
             leader_pid: Int4 = NULL,
-            usesysid: Oid = backend.handle.role.0,
-            usename: Name = live.watcher.name_of(backend.handle.role),
+            usesysid: Oid = backend.role.0,
+            usename: Name = live.watcher.name_of(backend.role),
             application_name: Text = &backend.activity.application_name,
-            client_addr: Text = backend.shown(|it| Some(it.client?.ip().to_string())),
+            client_addr: Text = backend.shown(|it| Some(it.client.clone()?.0)),
             client_hostname: Text = NULL,
-            client_port: Int4 = backend.shown(|it| Some(it.client?.port())),
+            client_port: Int4 = backend.shown(|it| Some(it.client.as_ref()?.1)),
             backend_start: TimestampTz = backend.shown(|it| Some(timestamp(it.backend_start))),
             xact_start: TimestampTz = backend.shown(|it| it.transaction_start),
             query_start: TimestampTz = backend.shown(|it| it.query_start.map(timestamp)),
@@ -45,7 +45,7 @@ pub(crate) const SESSIONS: Module<Live> = Module {
         }),
         relation!(pg_catalog.pg_stat_progress_copy(12201), |live|
             for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
-                pid: Int4 = backend.handle.pid,
+                pid: Int4 = backend.pid,
                 datid: Oid = DATABASE,
                 datname: Name = &*backend.activity.database,
                 relid: Oid = backend.shown(|it| Some(it.copy?.table.map_or(0, |table| table.0))),
@@ -66,17 +66,20 @@ pub(crate) const SESSIONS: Module<Live> = Module {
         function("pg_cancel_backend", &[Type::Int4], Type::Bool, |live: &Live, args| {
             live.watcher.signal(args, Signal::Cancel)
         })
+        .prepared_by(list_sessions)
         .volatile(),
         function("pg_terminate_backend", &[Type::Int4], Type::Bool, |live: &Live, args| {
             live.watcher.signal(args, Signal::Terminate)
         })
+        .prepared_by(list_sessions)
         .volatile(),
     ],
 };
 
 /// A session, as one watcher sees it.
 struct Backend {
-    handle: Arc<Handle>,
+    pid: i32,
+    role: RoleId,
     activity: Activity,
     is_shown: bool,
     /// The status of its latest query, while that is open or its statement is still sending rows or committing.
@@ -111,36 +114,41 @@ fn state_name(idle: Option<TransactionStatus>) -> &'static str {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Signal {
-    Cancel,
-    Terminate,
+fn list_sessions(live: &Live) -> Pending<'_, ()> {
+    Box::pin(async {
+        live.watcher.sessions().await;
+        Ok(())
+    })
 }
 
 impl Watcher {
+    async fn sessions(&self) -> &[SessionStatus] {
+        self.sessions.get_or_init(|| self.monitor.all_sessions()).await
+    }
+
     async fn backends(&self, wanted: fn(&Activity) -> bool) -> Vec<Backend> {
-        let backend = |handle: Arc<Handle>| {
-            let activity = Some(handle.activity().clone()).filter(wanted)?;
-            Some(Backend { is_shown: self.may_watch(handle.role), handle, activity, status: None })
+        let backend = |SessionStatus { pid, role, activity }| {
+            wanted(&activity).then(|| Backend { is_shown: self.may_watch(role), pid, role, activity, status: None })
         };
-        let mut backends: Vec<_> = self.monitor.sessions.all().into_iter().filter_map(backend).collect();
-        backends.sort_by_key(|backend| backend.activity.backend_start);
+        let mut backends: Vec<_> = self.monitor.all_sessions().await.into_iter().filter_map(backend).collect();
         let latest = |(position, backend): (usize, &Backend)| Some((backend.shown(|it| it.query)?.number(), position));
-        let positions: HashMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
-        let is_wanted = |status: &QueryStatus| {
-            let backend = positions.get(&status.id.number()).map(|&position| &backends[position]);
-            backend.is_some_and(|backend| backend.activity.idle.is_none() || !status.state.has_ended())
-        };
-        for status in self.monitor.queries(&self.view.leader, ListJobs { with_nodes: false }, is_wanted).await {
-            let position = positions[&status.id.number()];
-            backends[position].status = Some(status);
+        let positions: BTreeMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
+        let progress = Some(ListJobs { with_nodes: false });
+        let question = ListQueries { progress, only: Some(positions.keys().copied().collect()) };
+        for status in self.monitor.all_queries(question).await {
+            let Some(&position) = positions.get(&status.id.number()) else { continue };
+            let backend = &mut backends[position];
+            backend.status = Some(status).filter(|status| backend.activity.idle.is_none() || !status.state.has_ended());
         }
         backends
     }
 
-    /// Whether there was such a session.
+    /// Whether there was such a session when the statement began.
     fn signal(&self, args: Args, signal: Signal) -> Result<Value> {
-        let Some(session) = self.monitor.sessions.get(args.int(0) as i32) else { return Ok(Value::Bool(false)) };
+        let pid = args.int(0) as i32;
+        let Some(session) = self.sessions.get().into_iter().flatten().find(|session| session.pid == pid) else {
+            return Ok(Value::Bool(false));
+        };
         let roles = self.view.catalog.roles();
         let (verb, noun) = if let Signal::Cancel = signal { ("cancel", "query") } else { ("terminate", "process") };
         if !roles.may_signal(self.role, session.role) {
@@ -151,16 +159,13 @@ impl Watcher {
                 format!("must be a member of the role whose {noun} is being {done} or member of pg_signal_backend")
             }));
         }
-        if matches!(signal, Signal::Cancel) && session.pid == self.pid && self.has_cancelled_itself.swap(true, Relaxed)
-        {
+        if matches!(signal, Signal::Cancel) && pid == self.pid && self.has_cancelled_itself.swap(true, Relaxed) {
             return Ok(Value::Bool(true));
         }
-        let query_id = session.activity().query.map(|query| query.number());
-        tracing::info!(query_id, pid = session.pid, by = self.name_of(self.role), "asked to {verb} a {noun}");
-        match signal {
-            Signal::Cancel => session.cancel(),
-            Signal::Terminate => session.terminate("terminating connection due to administrator command"),
-        }
+        let query_id = session.activity.query.map(|query| query.number());
+        tracing::info!(query_id, pid, by = self.name_of(self.role), "asked to {verb} a {noun}");
+        // The signal may outlive the query.
+        memory::charge_to_process(|| drop(self.monitor.signal(pid, signal)));
         Ok(Value::Bool(true))
     }
 }

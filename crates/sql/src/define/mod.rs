@@ -61,7 +61,7 @@ impl Binder<'_> {
     }
 
     fn fresh_object(&self) -> ObjectId {
-        self.environment.numbering().fresh_object(self.environment.catalog())
+        self.environment.fresh_object()
     }
 
     /// Where a new relation goes. Creates the session's temporary schema if that is the place.

@@ -41,7 +41,7 @@ impl Binder<'_> {
     fn create_role(&mut self, name: &str, is_user: bool, options: &[RoleOption]) -> Result<()> {
         self.require_may_create_roles("create role")?;
         check_not_reserved(name)?;
-        let id = self.environment.numbering().fresh_role(&self.catalog)?;
+        let id = self.environment.fresh_role()?;
         let mut role = Role { can_log_in: is_user, ..Role::new(id, name) };
         options.iter().try_for_each(|option| self.apply_option(&mut role, option))?;
         self.require_superuser_if(role.is_superuser, "create superusers")?;

@@ -1,0 +1,334 @@
+//! A session runs on the coordinator to which its client connected. It outlasts the leader, and yet all three
+//! coordinators act as one server.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use testbed::{Cluster, Processes, Role, Session, Status, eventually, sqlstate};
+use tokio::time::sleep;
+
+use crate::LEDGERLINE;
+use crate::resumption::{Cursor, ROWS, assert_each_row_once, loaded_cluster};
+
+const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
+/// Several times as long as a leader takes to raise the horizon, or to look for orphaned temporary tables.
+const TIDYING: Duration = Duration::from_secs(5);
+
+/// The leader's host, and then the standbys'.
+fn coordinators(status: &Status) -> [String; 3] {
+    let standbys = status.select(|process| process.role == Role::Standby).0;
+    [status.one(Role::Coordinator), &standbys[0], &standbys[1]].map(|process| process.host.clone())
+}
+
+fn standby_on(status: &Status, host: &str) -> Processes {
+    status.select(|process| process.role == Role::Standby && process.host == host)
+}
+
+/// A session with something of each kind that a new connection would lack.
+struct Resident {
+    session: Session,
+    statement: tokio_postgres::Statement,
+    pid: String,
+    rows: i64,
+}
+
+impl Resident {
+    async fn settle(cluster: &Cluster, host: &str) -> Resident {
+        let session = cluster.connect_at(host).await;
+        session
+            .run("SET timezone = 'Asia/Tokyo'; CREATE TEMPORARY TABLE mine AS SELECT generate_series(1, 100) AS n")
+            .await;
+        session.run("PREPARE tally AS SELECT count(*), current_setting('timezone'), pg_backend_pid() FROM mine").await;
+        let statement = session.prepare("SELECT count(*) FROM mine WHERE n > $1").await.unwrap();
+        let pid = session.value("SELECT pg_backend_pid()").await;
+        Resident { session, statement, pid, rows: 100 }
+    }
+
+    async fn check(&mut self) {
+        assert_eq!(self.session.value("EXECUTE tally").await, format!("{}|Asia/Tokyo|{}", self.rows, self.pid));
+        self.session.run("INSERT INTO mine VALUES (1)").await;
+        self.rows += 1;
+        assert_eq!(self.session.query_one(&self.statement, &[&0]).await.unwrap().get::<_, i64>(0), self.rows);
+    }
+}
+
+#[tokio::test]
+async fn sessions_keep_all_that_they_have_when_the_leaders_host_is_paused_and_then_killed() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    let mut residents = join_all(HOSTS.map(|host| Resident::settle(&cluster, host))).await;
+    let status = cluster.status().await;
+    let [paused, ..] = coordinators(&status);
+    status.on_host(&paused).pause();
+    for (_, resident) in HOSTS.iter().zip(&mut residents).filter(|(host, _)| **host != paused) {
+        resident.check().await;
+    }
+    sleep(TIDYING).await;
+    status.on_host(&paused).resume();
+    // Even the former leader's own session goes on.
+    join_all(residents.iter_mut().map(Resident::check)).await;
+
+    let status = cluster.await_health().await;
+    let [killed, survivor, _] = coordinators(&status);
+    status.on_host(&killed).kill();
+    residents.remove(HOSTS.iter().position(|host| *host == killed).unwrap());
+    join_all(residents.iter_mut().map(Resident::check)).await;
+
+    // Only the tables of the session that died are dropped.
+    cluster.up().await;
+    let observer = cluster.connect_at(&survivor).await;
+    let count = "SELECT count(*) FROM pg_class WHERE relname = 'mine'";
+    eventually("the orphan is dropped", async || (observer.value(count).await == "2").then_some(())).await;
+    join_all(residents.iter_mut().map(Resident::check)).await;
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_standbys_cursors_and_old_snapshots_outlast_the_leaders_host() {
+    let cluster = loaded_cluster().await;
+    let status = cluster.status().await;
+    let [leader, first, second] = coordinators(&status);
+    let mut cursors = Vec::new();
+    let mut repeaters = Vec::new();
+    for host in [&first, &second] {
+        for order in ["", "ORDER BY n DESC"] {
+            let query = format!("SELECT n, repeat(hash, 8) FROM t {order}");
+            cursors.push(Cursor::open(cluster.connect_at(host).await, "", &query).await);
+        }
+        repeaters.push(cluster.connect_at(host).await);
+    }
+    let volatile = "SELECT n, repeat(hash, 8), random() FROM t";
+    let mut volatile = Cursor::open(cluster.connect_at(&first).await, "", volatile).await;
+    for repeater in &repeaters {
+        repeater.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    }
+    // All of those see files that only their snapshots keep.
+    cluster.connect().await.run("TRUNCATE t").await;
+
+    status.on_host(&leader).kill();
+    assert_eq!(cluster.connect_at(&first).await.value("SELECT count(*) FROM t").await, "0");
+    sleep(TIDYING).await;
+    for cursor in &mut cursors {
+        cursor.fetch("ALL").await.unwrap();
+        assert_each_row_once(&cursor.numbers);
+    }
+    assert!(cursors[1].numbers.is_sorted_by(|a, b| a > b));
+    for repeater in &repeaters {
+        assert_eq!(repeater.value("SELECT count(*) FROM t").await, ROWS.to_string());
+    }
+    assert_eq!(volatile.fetch("ALL").await, Err("40001".to_owned()));
+    assert_eq!(volatile.session.value("ROLLBACK; SELECT count(*) FROM t").await, "0");
+}
+
+#[tokio::test]
+async fn a_standby_that_was_paused_keeps_its_snapshots_and_temporary_tables() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let [leader, standby, _] = coordinators(&status);
+    let direct = cluster.connect_at(&leader).await;
+    direct.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
+    let mut resident = Resident::settle(&cluster, &standby).await;
+    let repeater = cluster.connect_at(&standby).await;
+    repeater.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+
+    standby_on(&status, &standby).pause();
+    direct.run("TRUNCATE t").await;
+    sleep(2 * TIDYING).await;
+    standby_on(&status, &standby).resume();
+    assert_eq!(repeater.value("SELECT count(*) FROM t").await, "100");
+    resident.check().await;
+}
+
+#[tokio::test]
+async fn what_held_locks_under_a_lost_leader_fails_with_40001_and_its_session_lives() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    let status = cluster.status().await;
+    let [leader, standby, other] = coordinators(&status);
+    let [commits, goes_on, locks, defines, waits] =
+        join_all([(); 5].map(|()| cluster.connect_at(&standby))).await.try_into().ok().unwrap();
+    commits.run("CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE u AS SELECT 0 AS n").await;
+    commits.run("BEGIN; UPDATE t SET n = n + 1").await;
+    goes_on.run("BEGIN; INSERT INTO t VALUES (100); SAVEPOINT s").await;
+    locks.run("BEGIN; LOCK TABLE u").await;
+    defines.run("BEGIN; CREATE VIEW lost AS SELECT 1").await;
+    let lose_the_leader = async {
+        let observer = cluster.connect_at(&other).await;
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("the update waits", async || (observer.value(waiting).await == "1").then_some(())).await;
+        status.on_host(&leader).kill();
+    };
+    let (waited, ()) = tokio::join!(waits.error("UPDATE t SET n = n + 1000"), lose_the_leader);
+    assert!(waited.starts_with("40001"), "{waited}");
+
+    // The new leader knows none of their locks, and gives out their ids again.
+    waits.run("UPDATE t SET n = n + 10; UPDATE u SET n = 1; CREATE VIEW kept AS SELECT 1").await;
+    for (session, statement) in
+        [(&commits, "COMMIT"), (&goes_on, "TABLE t"), (&locks, "SELECT 1"), (&defines, "COMMIT")]
+    {
+        let error = session.error(statement).await;
+        assert!(error.starts_with("40001"), "{statement}: {error}");
+    }
+    assert!(goes_on.error("ROLLBACK TO s; COMMIT").await.starts_with("40001"));
+    for session in [commits, goes_on, locks, defines] {
+        assert_eq!(session.value("ROLLBACK; TABLE t").await, "10");
+    }
+}
+
+/// Each writer counts what it was told, so a commit that was called rolled back and yet applied shows, as does one applied twice.
+#[tokio::test]
+async fn every_commit_through_a_standby_is_told_truly_while_leaders_are_killed() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    cluster.connect().await.run("CREATE TABLE t (writer int, n int) DISTRIBUTED BY (n)").await;
+    for round in 0..3 {
+        let status = cluster.await_health().await;
+        let [_, first, second] = coordinators(&status);
+        let is_over = std::cell::Cell::new(false);
+        let write = async |writer: usize| {
+            let session = cluster.connect_at([&first, &second][writer % 2]).await;
+            let mut told = Vec::new();
+            let mut in_doubt = Vec::new();
+            for n in (0..).take_while(|_| !is_over.get()) {
+                match session.try_rows(&format!("INSERT INTO t VALUES ({writer}, {n})")).await {
+                    Ok(_) => told.push(n.to_string()),
+                    Err(error) if sqlstate(&error) == Some("08007") => in_doubt.push(n.to_string()),
+                    Err(error) => assert!(matches!(sqlstate(&error), Some("40001" | "57P03")), "{error:?}"),
+                }
+            }
+            let mut found = session.rows(&format!("SELECT n FROM t WHERE writer = {writer} ORDER BY n")).await;
+            found.retain(|n| !in_doubt.contains(n));
+            assert_eq!(found, told);
+        };
+        let kill = async {
+            sleep(Duration::from_secs(1)).await;
+            status.one(Role::Coordinator).alone().kill();
+            cluster.await_status("another term has begun", |now| now.term > status.term && now.takes_writes).await;
+            is_over.set(true);
+        };
+        tokio::join!(join_all((8 * round..8 * round + 8).map(write)), kill);
+    }
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn each_coordinator_sees_at_once_what_another_has_committed_or_rolled_back() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let sessions = join_all(HOSTS.map(|host| cluster.connect_at(host))).await;
+    sessions[0].run("CREATE TABLE t AS SELECT 0 AS n").await;
+    for turn in 1..=30 {
+        let [writer, second, third] = [0, 1, 2].map(|offset| &sessions[(turn + offset) % 3]);
+        writer.run(&format!("UPDATE t SET n = n + 1; CREATE VIEW v{turn} AS TABLE t")).await;
+        assert_eq!(second.value(&format!("TABLE v{turn}")).await, turn.to_string());
+        let xid = third.value("BEGIN; LOCK TABLE t; SELECT pg_current_xact_id()").await;
+        assert!(second.error("SET lock_timeout = 1; UPDATE t SET n = 0").await.starts_with("55P03"));
+        third.run("ROLLBACK").await;
+        assert_eq!(writer.value(&format!("SELECT pg_xact_status('{xid}')")).await, "aborted");
+    }
+    let distinct = "SELECT count(DISTINCT oid) FROM pg_class WHERE relname ~ '^v[0-9]+$'";
+    assert_eq!(sessions[0].value(distinct).await, "30");
+
+    // A standby that slept through some commits must catch up before it answers.
+    let [leader, standby, _] = coordinators(&status);
+    let [direct, laggard] =
+        [leader, standby.clone()].map(|host| &sessions[HOSTS.iter().position(|it| *it == host).unwrap()]);
+    standby_on(&status, &standby).pause();
+    for _ in 0..200 {
+        direct.run("UPDATE t SET n = n + 1").await;
+    }
+    let wake = async {
+        sleep(Duration::from_millis(100)).await;
+        standby_on(&status, &standby).resume();
+    };
+    assert_eq!(tokio::join!(laggard.value("TABLE t"), wake).0, "230");
+}
+
+#[tokio::test]
+async fn statistics_on_one_coordinator_follow_a_load_through_another() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let sessions = join_all(HOSTS.map(|host| cluster.connect_at(host))).await;
+    sessions[0].run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
+    for (turn, loader) in (1..).zip(&sessions) {
+        loader.run("INSERT INTO t SELECT generate_series(1, 30000)").await;
+        for session in &sessions {
+            let plan = session.rows("EXPLAIN TABLE t").await;
+            assert!(plan[0].contains(&format!("rows={}", 30000 * turn)), "{plan:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn limits_views_and_signals_span_the_coordinators_and_a_failover() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let [leader, first, second] = coordinators(&status);
+    let operator = cluster.connect_at(&second).await;
+    operator.run("CREATE ROLE analyst LOGIN CONNECTION LIMIT 1; CREATE TABLE t AS SELECT 1 AS n; GRANT SELECT ON t TO analyst").await;
+    let log_in = async |host: &str| Session::open(&cluster.dsn_at(host, "analyst")).await;
+    let analyst = log_in(&first).await.unwrap();
+    let pid = analyst.value("SELECT pg_backend_pid() FROM t").await;
+    assert!(log_in(&leader).await.err().unwrap().starts_with("53300"));
+
+    status.one(Role::Coordinator).alone().kill();
+    analyst.run("TABLE t").await;
+    assert!(log_in(&second).await.err().unwrap().starts_with("53300"));
+    let queries = format!("SELECT count(DISTINCT query_id) FROM gp_stat_queries WHERE pid = {pid}");
+    assert_eq!(operator.value(&queries).await, "2");
+
+    let await_sleep = async || {
+        let state = format!("SELECT query_state FROM pg_stat_activity WHERE pid = {pid}");
+        eventually("the analyst sleeps", async || (operator.rows(&state).await == ["running"]).then_some(())).await;
+    };
+    let cancel = async {
+        await_sleep().await;
+        assert_eq!(operator.value(&format!("SELECT pg_cancel_backend({pid})")).await, "t");
+    };
+    assert!(tokio::join!(analyst.error("SELECT pg_sleep(100)"), cancel).0.starts_with("57014"));
+
+    // A load balancer may take a cancel request to any coordinator.
+    let cancel = async {
+        await_sleep().await;
+        let address = cluster.dsn_at(&second, "analyst").parse::<tokio_postgres::Config>().unwrap();
+        let socket = tokio::net::TcpStream::connect(("127.0.0.1", address.get_ports()[0])).await.unwrap();
+        analyst.cancel_token().cancel_query_raw(socket, tokio_postgres::NoTls).await.unwrap();
+    };
+    assert!(tokio::join!(analyst.error("SELECT pg_sleep(100)"), cancel).0.starts_with("57014"));
+
+    assert_eq!(operator.value(&format!("SELECT pg_terminate_backend({pid})")).await, "t");
+    eventually("its place is free", async || log_in(&second).await.ok()).await;
+}
+
+#[tokio::test]
+async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a_dead_one() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let [leader, doomed, other] = coordinators(&status);
+    let observer = cluster.connect_at(&leader).await;
+    observer.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
+    // A load that has begun keeps its memory until its client ends it.
+    let start_load = async |host: &str| {
+        let session = cluster.connect_at(host).await;
+        let mut load = Box::pin(session.copy_in::<_, bytes::Bytes>("COPY t FROM STDIN").await.unwrap());
+        futures::SinkExt::send(&mut load, "1\n".repeat(1 << 20).into()).await.unwrap();
+        (session, load)
+    };
+    let count = async |state: &str| -> usize {
+        let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'COPY%' AND state = '{state}'");
+        observer.value(&sql).await.parse().unwrap()
+    };
+    let mut loads = Vec::new();
+    while count("queued").await == 0 {
+        loads.push(start_load(&doomed).await);
+        eventually("it is listed", async || {
+            (count("queued").await + count("running").await == loads.len()).then_some(())
+        })
+        .await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    let (_session, mut last) = start_load(&other).await;
+    eventually("it waits for another coordinator's loads", async || (count("queued").await == 2).then_some(())).await;
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(count("queued").await, 2);
+
+    status.on_host(&doomed).kill();
+    let finished = tokio::time::timeout(Duration::from_secs(60), last.as_mut().finish()).await;
+    assert_eq!(finished.unwrap().unwrap(), 1 << 20);
+}

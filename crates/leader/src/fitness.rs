@@ -1,0 +1,142 @@
+//! Finds out when a standby cannot serve sessions, though the leader could.
+//!
+//! A session needs a log that keeps up, and a way to every primary. The leader sees to both for itself, by handing over. A
+//! standby that lacks either *forwards* its new clients to the leader, as it also does while its host is degraded. If
+//! that lasts, it ends the sessions that it has, whose statements could only wait.
+//!
+//! Nothing here bears on an answer.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use coordinator::LocalLog;
+use executor::ListJobs;
+use interconnect::Network;
+use model::call::{Address, Lane};
+use model::{CommitNumber, CoordinatorId, HostId};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::link::{Link, Transport};
+use crate::requests::GetRoster;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// After a fault has been found by so many checks in a row, new clients are forwarded.
+const CHECKS_TO_FORWARD: u32 = 3;
+/// After so many, the sessions are ended. The leader gives up on a host that is really down well before that.
+const CHECKS_TO_END_SESSIONS: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct Fitness {
+    verdict: watch::Sender<Verdict>,
+    leaders_commit: AtomicU64,
+}
+
+#[derive(Clone, Default, PartialEq)]
+enum Verdict {
+    #[default]
+    Fit,
+    Impaired,
+    Lost(String),
+}
+
+/// A call to one host, and how many checks have gone by since one was answered.
+struct HostProbe {
+    call: AbortOnDropHandle<bool>,
+    missed: u32,
+}
+
+impl Fitness {
+    pub fn is_impaired(&self) -> bool {
+        *self.verdict.borrow() != Verdict::Fit
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(*self.verdict.borrow(), Verdict::Lost(_))
+    }
+
+    pub async fn lost(&self) -> String {
+        let mut verdict = self.verdict.subscribe();
+        loop {
+            if let Verdict::Lost(reason) = &*verdict.borrow_and_update() {
+                return reason.clone();
+            }
+            let _the_sender_is_here = verdict.changed().await;
+        }
+    }
+
+    pub fn note_leaders_commit(&self, commit: CommitNumber) {
+        self.leaders_commit.store(commit.0, Relaxed);
+    }
+
+    pub async fn keep_checking(&self, me: CoordinatorId, link: &Link, log: &LocalLog) -> Infallible {
+        self.verdict.send_replace(Verdict::Fit);
+        let Transport::Remote(network, _) = &link.transport else { return std::future::pending().await };
+        let mut probes = BTreeMap::new();
+        let mut lagged = 0;
+        loop {
+            let due = self.leaders_commit.load(Relaxed);
+            let applied = log.read(|state| state.commit().0);
+            sleep(CHECK_EVERY).await;
+            // A log that is catching up is not stuck.
+            let is_stuck = applied < due && log.read(|state| state.commit().0) == applied;
+            lagged = if is_stuck { lagged + 1 } else { 0 };
+            let Ok(roster) = link.call(GetRoster { link: link.id }).await else { continue };
+            let layout = log.layout();
+            let answering =
+                roster.copies.iter().filter(|it| it.is_primary && it.is_up && layout.has_host(it.place.host));
+            let places: BTreeMap<_, _> = answering.map(|copy| (copy.place.host, copy.place)).collect();
+            let addresses = places.into_iter().map(|(host, place)| (host, log.address_of(place)));
+            probes = probe_again(probes, addresses, network).await;
+
+            let cut = |(host, probe): (&HostId, &HostProbe)| (probe.missed, Some(*host));
+            let (missed, host) = probes.iter().map(cut).fold((lagged, None), Ord::max);
+            let verdict = match host {
+                Some(host) if missed >= CHECKS_TO_END_SESSIONS => {
+                    Verdict::Lost(format!("it cannot reach host {}", layout.host(host).name))
+                }
+                None if missed >= CHECKS_TO_END_SESSIONS => Verdict::Lost("its log is stuck".to_owned()),
+                _ if missed >= CHECKS_TO_FORWARD || link.news.borrow().degraded.contains(&me) => Verdict::Impaired,
+                _ => Verdict::Fit,
+            };
+            if self.verdict.send_replace(verdict.clone()) != verdict {
+                tracing::info!(forwards_clients = self.is_impaired(), "this coordinator's fitness has changed");
+            }
+        }
+    }
+}
+
+/// A call that is still unanswered is left to go on, since a slow host is not a lost one.
+async fn probe_again(
+    mut earlier: BTreeMap<HostId, HostProbe>,
+    hosts: impl Iterator<Item = (HostId, Address)>,
+    network: &Arc<Network>,
+) -> BTreeMap<HostId, HostProbe> {
+    let mut probes = BTreeMap::new();
+    for (host, address) in hosts {
+        let missed = match earlier.remove(&host) {
+            Some(HostProbe { call, missed }) if !call.is_finished() => {
+                probes.insert(host, HostProbe { call, missed: missed + 1 });
+                continue;
+            }
+            Some(HostProbe { call, missed }) => {
+                if call.await.unwrap_or(false) {
+                    0
+                } else {
+                    missed + 1
+                }
+            }
+            None => 0,
+        };
+        let network = network.clone();
+        // Any question would do that a copy answers from memory.
+        let call =
+            async move { network.call_on(Lane::Control, &address, &ListJobs { with_nodes: false }).await.is_ok() };
+        probes.insert(host, HostProbe { call: AbortOnDropHandle::new(tokio::spawn(call)), missed });
+    }
+    probes
+}

@@ -1,0 +1,69 @@
+//! The formats of the requests that a standby makes of the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use admission::Demand;
+use coordinator::{Attestation, Changes, HeldLocks, ReadPreference};
+use model::catalog::{Role, Table};
+use model::{CommitNumber, CoordinatorId, HostId, LockMode, ObjectId, RoleId, SegmentId, StorageId, Term, TxnId};
+use protocol::LayoutChange;
+
+use crate::lease_table::{LeaseId, LinkId, LiveLeases, SessionEntry};
+use crate::requests::*;
+use crate::row_counts::RowCountUpdate;
+use crate::server::News;
+
+model::formats! {
+    newtype LinkId(u64)
+    newtype LeaseId(u64)
+    struct LiveLeases { 0 => next: LeaseId, 1 => live: Vec<LeaseId> }
+    struct SessionEntry { 0 => pid: i32, 1 => role: RoleId }
+    struct RowCountUpdate { 0 => version: u64, 1 => through: CommitNumber, 2 => counts: Vec<(StorageId, u64)> }
+    struct IdCounts { 0 => storages: usize, 1 => objects: usize, 2 => roles: usize }
+    struct FreshIds { 0 => storages: Vec<u64>, 1 => objects: Vec<ObjectId>, 2 => roles: Vec<RoleId> }
+    struct Opened { 0 => link: LinkId, 1 => term: Term, 2 => queries_numbered: u64, 3 => news: Arc<News> }
+
+    struct News {
+        0 => is_halted: bool,
+        1 => down: Vec<SegmentId>,
+        2 => suspects: Vec<HostId>,
+        3 => has_queued_queries: bool,
+        4 => linked: Vec<CoordinatorId>,
+        5 => degraded: Vec<CoordinatorId>,
+    }
+
+    #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)> }
+
+    #[since(V2)] call Renew {
+        0 => link: LinkId,
+        1 => leases: LiveLeases,
+        2 => oldest_snapshot: Option<CommitNumber>,
+        3 => queries_numbered: u64,
+    }
+
+    #[since(V2)] call Admit {
+        0 => link: LinkId,
+        1 => lease: LeaseId,
+        2 => demand: Demand,
+        3 => segments: Vec<SegmentId>,
+        4 => preference: ReadPreference,
+        5 => txn: Option<TxnId>,
+    }
+
+    #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }
+    #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
+    #[since(V2)] call PermitMemoryRetry { 0 => link: LinkId, 1 => lease: LeaseId }
+    #[since(V2)] call FindPrimaries { 0 => link: LinkId, 1 => segments: Vec<SegmentId>, 2 => txn: Option<TxnId> }
+    #[since(V2)] call GetRoster { 0 => link: LinkId }
+    #[since(V2)] call Begin { 0 => link: LinkId, 1 => lease: LeaseId }
+    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: ObjectId, 3 => mode: LockMode, 4 => patience: Option<Duration> }
+    #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks }
+    #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
+    #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }
+    #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }
+    #[since(V2)] call Resolve { 0 => link: LinkId, 1 => txn: TxnId }
+    #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table> }
+    #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table> }
+    #[since(V2)] call ChangeLayout { 0 => link: LinkId, 1 => change: LayoutChange }
+}

@@ -1,0 +1,161 @@
+//! What the leader keeps on behalf of one coordinator's sessions, for as long as one link lasts.
+//!
+//! Invariant: nothing is kept under a lease that its coordinator has said is over, or after the table has ended. A
+//! transaction that has left the table never comes back, so nothing can commit once its locks have been freed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use admission::{MemoryRetryPermit, Ticket};
+use coordinator::{Route, Transaction};
+use model::{CoordinatorId, Result, Retry, RoleId, SqlError, TxnId};
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Drawn at random by the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LinkId(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LeaseId(pub u64);
+
+/// Every lease before `next` that is not listed is over.
+#[derive(Default)]
+pub(crate) struct LiveLeases {
+    pub next: LeaseId,
+    /// In order.
+    pub live: Vec<LeaseId>,
+}
+
+impl LiveLeases {
+    fn is_over(&self, lease: LeaseId) -> bool {
+        lease < self.next && self.live.binary_search(&lease).is_err()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SessionEntry {
+    pub pid: i32,
+    pub role: RoleId,
+}
+
+/// A commit takes the transaction out. Requests for locks only read it.
+pub(crate) type SharedTransaction = Arc<RwLock<Option<Transaction>>>;
+
+/// Dropping it releases it.
+pub(crate) enum Leased {
+    Session(SessionEntry),
+    Transaction(TxnId, SharedTransaction),
+    Query { _ticket: Ticket, _routes: Vec<Route> },
+    MemoryRetry { _permit: MemoryRetryPermit },
+}
+
+pub(crate) struct LeaseTable {
+    pub link: LinkId,
+    pub coordinator: CoordinatorId,
+    pub ended: CancellationToken,
+    state: Mutex<State>,
+}
+
+struct State {
+    leased: BTreeMap<LeaseId, Leased>,
+    latest: LiveLeases,
+    renewed_at: Instant,
+}
+
+pub(crate) fn link_lost() -> SqlError {
+    SqlError::interrupted("contact with the leading coordinator was lost")
+}
+
+pub(crate) fn transaction_lost() -> SqlError {
+    SqlError::interrupted("the leading coordinator was lost during the transaction").retry(Retry::Never)
+}
+
+impl LeaseTable {
+    pub fn new(coordinator: CoordinatorId, sessions: Vec<(LeaseId, SessionEntry)>) -> LeaseTable {
+        let leased = sessions.into_iter().map(|(lease, session)| (lease, Leased::Session(session))).collect();
+        let state = Mutex::new(State { leased, latest: LiveLeases::default(), renewed_at: Instant::now() });
+        LeaseTable { link: LinkId(rand::random()), coordinator, ended: CancellationToken::new(), state }
+    }
+
+    /// Fails if a renewal has overtaken the request, and said that the lease is over.
+    pub fn keep(&self, lease: LeaseId, leased: Leased) -> Result<()> {
+        let mut state = self.state.lock();
+        if self.ended.is_cancelled() || state.latest.is_over(lease) {
+            return Err(link_lost());
+        }
+        state.leased.insert(lease, leased);
+        Ok(())
+    }
+
+    pub fn release(&self, lease: LeaseId) {
+        let released = self.state.lock().leased.remove(&lease);
+        drop(released);
+    }
+
+    pub fn renew(&self, leases: LiveLeases) {
+        let mut state = self.state.lock();
+        let released: Vec<_> = state.leased.extract_if(.., |lease, _| leases.is_over(*lease)).collect();
+        state.latest = leases;
+        state.renewed_at = Instant::now();
+        drop(state);
+        drop(released);
+    }
+
+    pub fn renewed_at(&self) -> Instant {
+        self.state.lock().renewed_at
+    }
+
+    /// Releases everything, and stops the requests that are waiting.
+    pub fn end(&self) {
+        self.ended.cancel();
+        let released = std::mem::take(&mut self.state.lock().leased);
+        drop(released);
+    }
+
+    pub fn transaction(&self, txn: TxnId) -> Result<SharedTransaction> {
+        let find = |leased: &Leased| match leased {
+            Leased::Transaction(id, transaction) if *id == txn => Some(transaction.clone()),
+            _ => None,
+        };
+        self.state.lock().leased.values().rev().find_map(find).ok_or_else(transaction_lost)
+    }
+
+    pub fn sessions(&self) -> Vec<SessionEntry> {
+        let session = |leased: &Leased| if let Leased::Session(session) = leased { Some(*session) } else { None };
+        self.state.lock().leased.values().filter_map(session).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn session(pid: i32) -> Leased {
+        Leased::Session(SessionEntry { pid, role: RoleId::BOOTSTRAP })
+    }
+
+    fn pids(table: &LeaseTable) -> Vec<i32> {
+        table.sessions().iter().map(|session| session.pid).collect()
+    }
+
+    #[test]
+    fn a_renewal_ends_only_the_leases_that_it_knew_of_and_left_out() {
+        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
+        (0..3).for_each(|number| table.keep(LeaseId(number), session(number as i32)).unwrap());
+        table.renew(LiveLeases { next: LeaseId(2), live: vec![LeaseId(1)] });
+        assert_eq!(pids(&table), [1, 2]);
+    }
+
+    #[test]
+    fn a_request_that_arrives_after_its_lease_is_over_keeps_nothing() {
+        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
+        table.renew(LiveLeases { next: LeaseId(1), live: Vec::new() });
+        assert!(table.keep(LeaseId(0), session(0)).is_err());
+        table.end();
+        assert!(table.keep(LeaseId(1), session(1)).is_err());
+        assert!(pids(&table).is_empty());
+    }
+}

@@ -1,0 +1,276 @@
+//! Each request that a coordinator can make of the leader, and how the leader answers it.
+//!
+//! A request may be lost, repeated or overtaken. So each is harmless if it is answered twice, or else says so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use admission::Demand;
+use coordinator::{Attestation, Changes, HeldLocks, ReadPreference, Roster, Route};
+use futures::future::{BoxFuture, try_join_all};
+use interconnect::Network;
+use model::call::{Call, Lane};
+use model::catalog::{Role, Table};
+use model::{CommitNumber, LockMode, ObjectId, Result, RoleId, SegmentId, SqlError, StorageId, Term, TxnId};
+use protocol::{LayoutChange, TxnStatus};
+use tokio::sync::{RwLock, watch};
+
+use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
+use crate::row_counts::RowCountUpdate;
+use crate::server::{News, Server};
+
+/// No statement needs more ids of one kind.
+const MOST_IDS: usize = 1 << 20;
+
+/// A call over an open link.
+pub(crate) trait Request: Call {
+    fn link(&self) -> LinkId;
+    fn answer(self, server: &Server, table: &LeaseTable) -> impl Future<Output = Result<Self::Reply>> + Send;
+}
+
+/// Declares the requests, each with a field `link` besides those that are listed, and [`serve`].
+macro_rules! requests {
+    ($(
+        $(#[$doc:meta])*
+        $wire_name:literal: $name:ident { $($field:ident: $ty:ty),* } -> $reply:ty =
+            |$server:pat_param, $table:pat_param| $answer:block
+    )*) => {
+        $(
+            $(#[$doc])*
+            pub(crate) struct $name { pub link: LinkId, $(pub $field: $ty),* }
+
+            impl Call for $name {
+                type Reply = $reply;
+                const NAME: &'static str = $wire_name;
+                const LANE: Lane = Lane::Control;
+                const CANCELLABLE: bool = true;
+            }
+
+            impl Request for $name {
+                fn link(&self) -> LinkId {
+                    self.link
+                }
+
+                async fn answer(self, $server: &Server, $table: &LeaseTable) -> Result<$reply> {
+                    let $name { $($field,)* .. } = self;
+                    $answer
+                }
+            }
+        )*
+
+        /// Answers the standbys whenever this process leads.
+        pub(crate) fn serve(network: &Network, current: &watch::Receiver<Option<Arc<Server>>>) {
+            serve_one(network, current, async |server, request: OpenLink| request.answer(&server));
+            $(serve_one(network, current, async |server, request: $name| answer(&server, request).await);)*
+        }
+    };
+}
+
+fn serve_one<C: Call, F>(
+    network: &Network,
+    current: &watch::Receiver<Option<Arc<Server>>>,
+    answer: impl Fn(Arc<Server>, C) -> F + Send + Sync + 'static,
+) where
+    F: Future<Output = Result<C::Reply>> + Send + 'static,
+{
+    let current = current.clone();
+    network.handle(move |call| {
+        let answered = current.borrow().clone().map(|server| answer(server, call));
+        async move { answered.ok_or_else(link_lost)?.await }
+    });
+}
+
+/// A request stops waiting when its link ends.
+///
+/// The future is boxed, so that the leader's side of every request does not become a part of each statement's future.
+pub(crate) fn answer<R: Request>(server: &Server, request: R) -> BoxFuture<'_, Result<R::Reply>> {
+    Box::pin(async move {
+        let table = server.table(request.link())?;
+        table.ended.run_until_cancelled(request.answer(server, &table)).await.unwrap_or_else(|| Err(link_lost()))
+    })
+}
+
+/// Opens a link, and ends any that the same coordinator had.
+pub(crate) struct OpenLink {
+    pub attestation: Attestation,
+    pub sessions: Vec<(LeaseId, SessionEntry)>,
+}
+
+pub(crate) struct Opened {
+    pub link: LinkId,
+    pub term: Term,
+    /// The coordinator must count its queries on from here.
+    pub queries_numbered: u64,
+    pub news: Arc<News>,
+}
+
+impl Call for OpenLink {
+    type Reply = Opened;
+    const NAME: &'static str = "leader.open_link";
+    const LANE: Lane = Lane::Control;
+}
+
+impl OpenLink {
+    pub fn answer(self, server: &Server) -> Result<Opened> {
+        let coordinator = server.leader.check_attestation(self.attestation)?;
+        let (link, queries_numbered) = server.open_link(coordinator, self.sessions)?;
+        Ok(Opened { link, term: server.leader.term(), queries_numbered, news: server.news() })
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct IdCounts {
+    pub storages: usize,
+    pub objects: usize,
+    pub roles: usize,
+}
+
+/// Ids that the cluster has never used. They are good only in the transaction that asked for them.
+#[derive(Default)]
+pub struct FreshIds {
+    pub storages: Vec<u64>,
+    pub objects: Vec<ObjectId>,
+    pub roles: Vec<RoleId>,
+}
+
+requests! {
+    /// Keeps the link, releases the leases that are over, and holds the horizon at the coordinator's oldest snapshot.
+    "leader.renew": Renew { leases: LiveLeases, oldest_snapshot: Option<CommitNumber>, queries_numbered: u64 }
+        -> (Arc<News>, CommitNumber) = |server, table| {
+        table.renew(leases);
+        server.leader.note_oldest_snapshot(table.coordinator, oldest_snapshot);
+        server.note_queries_numbered(table.coordinator, queries_numbered);
+        Ok((server.news(), server.log.read(|state| state.commit())))
+    }
+
+    "leader.open_session": OpenSession { lease: LeaseId, session: SessionEntry, role: Arc<Role> } -> () = |server, table| {
+        server.open_session(table, lease, session, &role)
+    }
+
+    /// Asks which commit a snapshot must include. `row_counts` is the version that the caller has.
+    "leader.latest_commit": LatestCommit { attestation: Attestation, row_counts: u64 }
+        -> (CommitNumber, RowCountUpdate) = |server, _| {
+        let commit = server.leader.latest_commit(attestation).await?;
+        Ok((commit, server.row_counts.lock().since(row_counts)))
+    }
+
+    /// Waits for a query's turn, and says which copies are to run it.
+    "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
+        -> Vec<Route> = |server, table| {
+        let leader = &server.leader;
+        let primaries = vec![false; segments.len()];
+        // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
+        find_routes(server, table, &segments, preference, txn, &primaries).await?;
+        let blocks_others = txn.is_some_and(|txn| leader.blocks_others(txn));
+        let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
+        let prefers_mirror = match preference {
+            ReadPreference::Primary => primaries,
+            ReadPreference::LessBusy => leader.choose_mirrors(&segments, demand.work),
+            ReadPreference::Mirror => vec![true; segments.len()],
+        };
+        let routes = find_routes(server, table, &segments, preference, txn, &prefers_mirror).await?;
+        table.keep(lease, Leased::Query { _ticket: ticket, _routes: routes.clone() })?;
+        Ok(routes)
+    }
+
+    "leader.permit_memory_retry": PermitMemoryRetry { lease: LeaseId } -> () = |server, table| {
+        table.keep(lease, Leased::MemoryRetry { _permit: server.admission.permit_memory_retry().await })
+    }
+
+    "leader.find_primaries": FindPrimaries { segments: Vec<SegmentId>, txn: Option<TxnId> } -> Vec<Route> = |server, table| {
+        find_routes(server, table, &segments, ReadPreference::Primary, txn, &vec![false; segments.len()]).await
+    }
+
+    "leader.roster": GetRoster {} -> Roster = |server, _| { Ok(server.leader.roster()) }
+
+    /// Each try has a lease of its own, so a repeated one begins another transaction, which ends unused.
+    "leader.begin": Begin { lease: LeaseId } -> TxnId = |server, table| {
+        let transaction = server.leader.begin();
+        transaction.wait_out_drain().await;
+        let txn = transaction.id();
+        table.keep(lease, Leased::Transaction(txn, Arc::new(RwLock::new(Some(transaction)))))?;
+        Ok(txn)
+    }
+
+    /// The reply says whether the lock was granted within `patience`.
+    "leader.lock": Lock { txn: TxnId, object: ObjectId, mode: LockMode, patience: Option<Duration> } -> bool = |_, table| {
+        let transaction = table.transaction(txn)?;
+        let transaction = transaction.read().await;
+        // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
+        let granted = tokio::task::unconstrained(transaction.as_ref().ok_or_else(transaction_lost)?.lock(object, mode));
+        Ok(tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
+    }
+
+    /// It must not be repeated, or be overtaken by a later [`Lock`], whose lock it would release.
+    "leader.release_locks": ReleaseLocks { txn: TxnId, kept: HeldLocks } -> () = |_, table| {
+        table.transaction(txn)?.read().await.as_ref().ok_or_else(transaction_lost)?.release_locks_since(&kept);
+        Ok(())
+    }
+
+    "leader.fresh_ids": GetFreshIds { txn: TxnId, counts: IdCounts } -> FreshIds = |server, table| {
+        table.transaction(txn)?;
+        if counts.storages.max(counts.objects).max(counts.roles) > MOST_IDS {
+            return Err(SqlError::corrupted("a statement needs too many ids"));
+        }
+        let leader = &server.leader;
+        let catalog = server.log.read(|state| state.catalog().clone());
+        Ok(FreshIds {
+            storages: (0..counts.storages).map(|_| leader.fresh_id()).collect(),
+            objects: (0..counts.objects).map(|_| leader.numbering.fresh_object(&catalog)).collect(),
+            roles: (0..counts.roles).map(|_| leader.numbering.fresh_role(&catalog)).collect::<Result<_>>()?,
+        })
+    }
+
+    /// Only the inner result is the commit's outcome. After any other error, that is unknown.
+    "leader.commit": Commit { txn: TxnId, changes: Changes, changed_rows: Vec<(StorageId, u64)> }
+        -> Result<CommitNumber> = |server, table| {
+        let transaction = table.transaction(txn)?.write().await.take().ok_or_else(transaction_lost)?;
+        let outcome = transaction.commit(changes).await;
+        if let Ok(commit) = outcome {
+            let mut row_counts = server.row_counts.lock();
+            row_counts.add(commit, &changed_rows);
+            server.log.read(|state| row_counts.prune(state.commit(), state.catalog()));
+        }
+        Ok(outcome)
+    }
+
+    /// Asks about the transaction that was number `count` in `term`. The reply is `None` if it has not begun yet.
+    "leader.transaction_status": GetStatus { term: Term, count: u64 } -> Option<TxnStatus> = |server, _| {
+        Ok(server.leader.status(server.leader.txn_id(term, count)))
+    }
+
+    /// Asks whether a commit whose answer was lost may be acknowledged after all.
+    "leader.resolve": Resolve { txn: TxnId } -> TxnStatus = |server, _| { server.leader.resolve(txn).await }
+
+    "leader.compact": Compact { table: Arc<Table> } -> () = |server, _| { server.leader.compact(&table).await }
+
+    "leader.cluster": Cluster { table: Arc<Table> } -> () = |server, _| { server.leader.cluster(&table).await }
+
+    /// As with [`Commit`], only the inner result is the outcome.
+    "leader.change_layout": ChangeLayout { change: LayoutChange } -> Result<()> = |server, _| {
+        Ok(server.leader.change_layout(change).await)
+    }
+}
+
+async fn find_routes(
+    server: &Server,
+    table: &LeaseTable,
+    segments: &[SegmentId],
+    preference: ReadPreference,
+    txn: Option<TxnId>,
+    prefers_mirror: &[bool],
+) -> Result<Vec<Route>> {
+    let leader = &server.leader;
+    let count = leader.segments();
+    if segments.iter().any(|segment| segment.0 >= count) {
+        return Err(SqlError::corrupted("the cluster has no such segment"));
+    }
+    txn.map(|txn| table.transaction(txn)).transpose()?;
+    let find = async |segment, prefers_mirror| match (preference, txn) {
+        (ReadPreference::Primary, Some(txn)) => leader.route_for(txn, segment).await,
+        (ReadPreference::Primary, None) => leader.route(segment).await,
+        _ => leader.read_route(segment, prefers_mirror).await,
+    };
+    let routes: Vec<_> = segments.iter().zip(prefers_mirror).map(|(segment, mirror)| find(*segment, *mirror)).collect();
+    try_join_all(routes).await
+}

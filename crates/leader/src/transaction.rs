@@ -1,0 +1,163 @@
+//! A transaction that may lock and write, as its session's coordinator knows it. The leader has the real one.
+//!
+//! Invariant: all of a transaction's requests go over the link on which it began, so it never outlives its locks. Its
+//! commit is sent at most once, and is called rolled back only on a leader's word, or if it was never sent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coordinator::{Changes, HeldLocks, outcome_unknown};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use interconnect::CallError;
+use model::{LockMode, ObjectId, Result, SqlState, StorageId, TxnId};
+use parking_lot::Mutex;
+use protocol::TxnStatus;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::handle::RETRY_FOR;
+use crate::lease_table::transaction_lost;
+use crate::leases::Leases;
+use crate::link::{Link, is_transient};
+use crate::locator::RETRY_PAUSE;
+use crate::requests::{Begin, Commit, GetFreshIds, Lock, ReleaseLocks, Request, Resolve};
+use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
+
+/// How long a commit whose answer was lost waits for some leader to say what became of it.
+const RESOLUTION_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Dropping it aborts it, and frees its locks.
+pub struct Transaction {
+    leader: LeaderHandle,
+    link: Arc<Link>,
+    id: TxnId,
+    /// It is taken only as the transaction ends.
+    lease: Option<Lease>,
+    locks: Mutex<HeldLocks>,
+    /// Yields whether every release of locks so far was answered. If one was not, it might yet free a later lock.
+    releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
+    changed_rows: Vec<(StorageId, u64)>,
+}
+
+impl LeaderHandle {
+    /// It may wait for a moment, if a switchover needs a gap between writers.
+    pub async fn begin(&self) -> Result<Transaction> {
+        let (id, link, lease) = self.ask_for_lease(|link, lease| Begin { link: link.id, lease }).await?;
+        Ok(Transaction {
+            leader: self.clone(),
+            link,
+            id,
+            lease: Some(lease),
+            locks: Mutex::default(),
+            releases: Mutex::default(),
+            changed_rows: Vec::new(),
+        })
+    }
+}
+
+impl Transaction {
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// Fails with 40001 if the transaction has lost its locks. If it has not, it had them when any earlier snapshot was taken.
+    pub fn check_is_open(&self) -> Result<()> {
+        if self.link.ended.is_cancelled() { Err(transaction_lost()) } else { Ok(()) }
+    }
+
+    /// Waits until the leader has done all that [`Transaction::release_locks_since`] has asked.
+    pub async fn await_releases(&self) -> Result<()> {
+        let releases = self.releases.lock().clone();
+        let were_answered = if let Some(releases) = releases { releases.await } else { true };
+        if were_answered { Ok(()) } else { Err(transaction_lost()) }
+    }
+
+    async fn ask<R: Request>(&self, request: impl Fn() -> R) -> Result<R::Reply> {
+        self.await_releases().await?;
+        let mut give_up_at = None;
+        loop {
+            match self.link.call(request()).await {
+                Err(error) if is_transient(&error) => self.check_is_open()?,
+                outcome => return Ok(outcome?),
+            }
+            if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
+                return Err(transaction_lost());
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Waits its turn, and returns whether that came within `patience`. It fails with 40P01 if it would deadlock.
+    /// Dropping the future leaves the queue.
+    pub async fn lock(&self, object: ObjectId, mode: LockMode, patience: Option<Duration>) -> Result<bool> {
+        let is_granted = self.ask(|| Lock { link: self.link.id, txn: self.id, object, mode, patience }).await?;
+        if is_granted {
+            self.locks.lock().add(object, mode);
+        }
+        Ok(is_granted)
+    }
+
+    pub fn locks(&self) -> HeldLocks {
+        self.locks.lock().clone()
+    }
+
+    /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
+    /// was written since then.
+    pub fn release_locks_since(&self, kept: &HeldLocks) {
+        self.locks.lock().clone_from(kept);
+        let link = self.link.clone();
+        let request = ReleaseLocks { link: link.id, txn: self.id, kept: kept.clone() };
+        let mut releases = self.releases.lock();
+        let earlier = releases.take();
+        let release = tokio::spawn(async move {
+            let were_answered = if let Some(earlier) = earlier { earlier.await } else { true };
+            were_answered && link.call(request).await.is_ok()
+        });
+        *releases = Some(release.map(|joined| joined.unwrap_or(false)).boxed().shared());
+    }
+
+    pub async fn fresh_ids(&self, counts: IdCounts) -> Result<FreshIds> {
+        self.ask(|| GetFreshIds { link: self.link.id, txn: self.id, counts }).await
+    }
+
+    /// If the transaction commits, every coordinator's statistics will know that so many of these storages' rows changed.
+    pub fn note_changed_rows(&mut self, storages: &[StorageId], rows: u64) {
+        self.changed_rows.extend(storages.iter().map(|storage| (*storage, rows.div_ceil(storages.len() as u64))));
+    }
+
+    /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
+    /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
+    pub async fn commit(mut self, changes: Changes) -> Result<()> {
+        self.await_releases().await?;
+        let changed_rows = std::mem::take(&mut self.changed_rows);
+        let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
+        // If the request never reached the transaction, this ends it.
+        self.lease = None;
+        let doubt = match reply {
+            Ok(Err(error)) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => error,
+            Ok(outcome) => return outcome.map(drop),
+            Err(CallError::NotSent(_)) => return Err(transaction_lost()),
+            Err(CallError::Lost(_) | CallError::Refused(_)) => outcome_unknown(self.id),
+        };
+        match timeout(RESOLUTION_PATIENCE, self.await_outcome()).await {
+            Ok(Ok(TxnStatus::Committed)) => Ok(()),
+            Ok(Ok(TxnStatus::Aborted)) => Err(transaction_lost()),
+            _ => Err(doubt),
+        }
+    }
+
+    async fn await_outcome(&self) -> Result<TxnStatus> {
+        loop {
+            match self.leader.ask(|link| Resolve { link: link.id, txn: self.id }).await?.0 {
+                TxnStatus::InProgress => sleep(RETRY_PAUSE).await,
+                status => return Ok(status),
+            }
+        }
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.lease.take().into_iter().for_each(Leases::end_transaction);
+    }
+}
