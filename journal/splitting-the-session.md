@@ -30,7 +30,7 @@ highest, as the views do; it used to name whichever reported last. `gp_stat_quer
 
 - **A retry still restarts all stages**, after planning the whole query again. Motions keep no rows, the attempt number is part of
   `QueryId`, and a site reports once for its whole job. Stages record what happens; they do not yet drive it.
-- **The handle is not remote.** `begin`, `next_query_id`, `fresh_id`, `numbering`, `blocks_others`, `transaction_status`, `is_up`,
+- **The handle was not remote**, [until later](sessions-on-every-coordinator.md). `begin`, `next_query_id`, `fresh_id`, `numbering`, `blocks_others`, `transaction_status`, `is_up`,
   `roster` and `history` answer from memory without waiting, so they would need leased ranges, a local copy of the state, or to become
   asynchronous. A snapshot, a transaction and an admission ticket are released by `Drop`, so each would need a lease.
 - **Three things assume that all sessions are in one process.** The statistics cache hears only of local commits. The session registry

@@ -103,7 +103,9 @@ async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, que
     let run = async |path: std::path::PathBuf| {
         let name = path.file_stem().unwrap().to_string_lossy().into_owned();
         let schema = format!("-c search_path=script_{name}");
-        let ours = Wire::connect(cluster.port(), &format!("{schema} -c statement_timeout=120s {options}")).await;
+        // The scripts are shared among the coordinators, so most run on a standby.
+        let port = cluster.config().hosts[name.len() % cluster.config().hosts.len().min(3)].port;
+        let ours = Wire::connect(port, &format!("{schema} -c statement_timeout=120s {options}")).await;
         let script = format!("CREATE SCHEMA script_{name};\n{}", std::fs::read_to_string(&path).unwrap());
         run_script(&name, &script, ours, Wire::connect(postgres.port(), &schema).await, queries).await
     };

@@ -7,7 +7,7 @@ use crate::LEDGERLINE;
 
 async fn two_sessions() -> (Cluster, Session, Session) {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
-    let (first, second) = (cluster.connect().await, cluster.connect().await);
+    let (first, second) = (cluster.connect_at("h1").await, cluster.connect().await);
     first.run("CREATE TABLE a AS SELECT i AS id, 0 AS n FROM generate_series(1, 100) i; CREATE TABLE b AS SELECT * FROM a").await;
     (cluster, first, second)
 }
