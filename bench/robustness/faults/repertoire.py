@@ -33,6 +33,8 @@ CUT_SECONDS = 20
 # Longer than a host is remembered as degraded, and than a copy's first penalty.
 DEGRADED_SECONDS = 15
 DISKS = ["same", "empty", "old", "damaged"]
+# When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
+OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host"]
 
 
 def deck(has_relays=False):
@@ -81,9 +83,11 @@ class Fault:
         self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
         self.segment, self.may_be_brief = random.choice(rig.segments), may_be_brief
         self.line = {"at": now(), "on": [], "spares_readers": True, "drops": []}
+        self.is_outright = False
 
     def inflict(self, name, *arguments):
         self.line["what"] = f"{name.replace('_', ' ')}: {', '.join(arguments)}".rstrip(": ")
+        self.is_outright = name in OUTRIGHT
         try:
             getattr(self, name)(*arguments)
             self.rig.start(*HOSTS)
@@ -101,8 +105,10 @@ class Fault:
 
     def hit(self, process):
         self.line["on"].append(f"{process['host']}/{Path(process['dir']).name}")
-        self.line["spares_readers"] &= process["role"] != "coordinator"
-        if process["role"] == "standby":
+        if process["role"] == "coordinator":
+            self.line["hits_leader"] = True
+            self.line["spares_readers"] &= self.is_outright
+        if process["role"] in ("coordinator", "standby"):
             self.line["drops"].append(f"{address(process['host'])}:{PORT}")
         return process
 
@@ -143,7 +149,7 @@ class Fault:
         else:
             self.await_service()
             # A deposed leader gets time to be asked something that it could answer from the past.
-            time.sleep(self.random.uniform(0, 2) + 3 * (not self.line["spares_readers"]))
+            time.sleep(self.random.uniform(0, 2) + 3 * (not self.line["spares_readers"] or "hits_leader" in self.line))
             time.sleep(max(0, self.line["at"] + at_least - now()))
 
     def await_refusal(self):

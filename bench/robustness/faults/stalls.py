@@ -68,14 +68,15 @@ def roles(rig):
 
 
 def leader_loses_power_and_wins_again(rig):
+    connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)")
     for _ in range(8):
         [leader], standbys = hosts_with(rig, "coordinator"), hosts_with(rig, "standby")
-        call = in_background(connect(rig, standbys[0]).execute, "SELECT pg_sleep(10)")
+        call = in_background(connect(rig, standbys[0]).execute, "SELECT pg_sleep(10), count(*) FROM t")
         time.sleep(1)
         rig.cut_power(leader)
         rig.start(leader)
         require(wait([call], DETECTION_SECONDS).done, "a session through a standby hangs after the leader lost power")
-        require(call.exception(), "a session outlived its leader")
+        require(call.result().fetchone()[1] == 1000, "a read that outlived its leader is wrong")
         if hosts_with(rig, "coordinator") == [leader]:
             return
     raise Stuck("the leader never won again, so nothing was tested")
@@ -86,12 +87,27 @@ def standby_is_cut_from_the_leader(rig):
     writer = connect(rig, standby)
     writer.execute("CREATE TABLE t AS SELECT 0 AS n")
     writer.execute("BEGIN; UPDATE t SET n = 1")
-    calls = [in_background(session.execute, "SELECT pg_sleep(5)") for session in (writer, connect(rig, standby))]
+    # The second statement of each needs the leader.
+    calls = [in_background(session.execute, "SELECT pg_sleep(2); TABLE t") for session in (writer, connect(rig, standby))]
     time.sleep(1)
     with rig.cut([(leader, standby), (standby, leader)]):
         require(not wait(calls, DETECTION_SECONDS).not_done, "calls through a standby that is cut off hang")
+        require(all(map(Future.exception, calls)), "a standby that is cut off answered")
     rig.await_health()
     require(connect(rig, standby).execute("UPDATE t SET n = n + 10 RETURNING n").fetchall() == [(10,)], "a lost write was kept")
+
+
+def standby_is_cut_from_the_other(rig):
+    """One of the two hosts keeps its primaries, so the other's coordinator must end its sessions and forward new ones."""
+    standbys = hosts_with(rig, "standby")
+    connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)")
+    sessions = [connect(rig, host) for host in standbys]
+    with rig.cut([standbys, standbys[::-1]]):
+        calls = [in_background(session.execute, "SELECT count(*) FROM t") for session in sessions]
+        require(not wait(calls, DETECTION_SECONDS).not_done, "a read through a standby that is cut from a primary hangs")
+        require(not all(map(Future.exception, calls)), "neither standby could answer")
+        calls = [in_background(lambda host: connect(rig, host).execute("UPDATE t SET n = n + 1").rowcount, host) for host in standbys]
+        require(not wait(calls, DETECTION_SECONDS).not_done and [call.result() for call in calls] == [1000, 1000], "new clients are not served")
 
 
 def leader_is_cut_from_a_segment(rig):
@@ -421,6 +437,7 @@ SCENARIOS = {
     for scenario in [
         leader_loses_power_and_wins_again,
         standby_is_cut_from_the_leader,
+        standby_is_cut_from_the_other,
         leader_is_cut_from_a_segment,
         clients_vanish,
         roles_go_home_under_writers,

@@ -8,8 +8,9 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 
     {"what": "kill h3", "at": 1.0, "until": 9.0, "spares_readers": true, "drops": ["10.0.0.2:5432"], "limit": 10}
 
-`until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
-reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
+`until` is when it was undone. `spares_readers` says that it is a single failure, so that no reader may see an error and
+no session may end, except those connected to a coordinator in `drops`. With `"hits_leader": true`, that also excepts a session
+which began while its own coordinator was in some fault's `drops`, since that may have forwarded it to the leader. `limit` is the longest that reads or writes
 may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. If such a fault
 began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
@@ -219,12 +220,32 @@ def check_streams(record, verdict):
             verdict.breach("a result is never short or doubled", line, f"{line['received']} rows, {line['distinct']} distinct")
 
 
+def check_residents(record, verdict):
+    sessions = defaultdict(lambda: {"mark": None, "told": set(), "in doubt": set()})
+    for line in (line for line in record if line["op"] in ("settle", "acquire", "recall")):
+        session = sessions[line["client"], line["connected_at"]]
+        if line["op"] == "settle":
+            session["mark"] = line.get("mark")
+        elif line["op"] == "acquire" and code_of(line) not in ROLLED_BACK:
+            session["in doubt" if "error" in line else "told"].add(line["serial"])
+        elif "belongings" in line:
+            found = sorted(n for n in line["belongings"] if n not in session["in doubt"])
+            if line["mark"] != session["mark"] or found != sorted(session["told"]):
+                detail = f"{line['mark']} with {len(found)} rows, against {session['mark']} with {len(session['told'])}"
+                verdict.breach("a session keeps its settings, prepared statements and temporary tables", line, detail)
+
+
 def check_errors(record, faults, verdict):
+    def may_be_forwarded(line):
+        during = lambda fault: fault["at"] <= line["connected_at"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+        return any(during(fault) and (line["via"] in fault.get("drops", []) or not fault.get("spares_readers")) for fault in faults)
+
     def overlaps(fault, line):
         return fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
 
     def explains(fault, line):
-        return overlaps(fault, line) and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []))
+        is_hit = line["via"] in fault.get("drops", []) or fault.get("hits_leader") and may_be_forwarded(line)
+        return overlaps(fault, line) and (not fault.get("spares_readers") or is_hit)
 
     for line in record:
         if "error" not in line:
@@ -236,9 +257,11 @@ def check_errors(record, faults, verdict):
             verdict.breach("errors have the contract's SQLSTATEs", line, f"no disk was full, yet {code} {message}")
         if code == "57P03" and not re.search(r"segments? \d+|coordinator", message):
             verdict.breach("57P03 names what is unavailable", line, message)
-        is_reader = line["op"] in ("read", "glance", "stream", "knock", "look", "locate") and not (line["probe"] and "gave_up" in line)
+        is_reader = line["op"] in ("read", "glance", "stream", "knock", "look", "locate", "recall") and not (line["probe"] and "gave_up" in line)
         if faults is not None and is_reader and not any(explains(fault, line) for fault in faults):
             verdict.breach("readers and idle sessions notice nothing unless their coordinator is hit", line, f"{code} {message}")
+        elif faults is not None and line["is_disconnected"] and "gave_up" not in line and not any(explains(fault, line) for fault in faults):
+            verdict.breach("a session ends only with its own coordinator", line, f"{code} {message}")
 
 
 def check_refusals(record, faults, verdict):
@@ -290,6 +313,7 @@ def judge(record, faults=None):
     check_history(record, verdict)
     check_placement(record, verdict)
     check_streams(record, verdict)
+    check_residents(record, verdict)
     check_errors(record, faults, verdict)
     check_refusals(record, faults, verdict)
     check_outages(record, faults, verdict)

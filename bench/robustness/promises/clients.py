@@ -45,7 +45,7 @@ class Client:
         # Other roles may not have the switches that PGOPTIONS gives the superuser.
         self.login = login | {"options": "-c statement_timeout=0"} if login else {}
         self.random = Random(f"{recording.seed} {name}")
-        self.connection, self.last_used = None, None
+        self.connection, self.connected_at, self.last_used = None, None, None
 
     def dial(self, **instead):
         host, port = self.addresses[0]
@@ -58,7 +58,7 @@ class Client:
         except psycopg.Error:
             self.try_another_coordinator()
             time.sleep(0.1)
-        self.last_used = now()
+        self.connected_at = self.last_used = now()
         return self.connection is not None
 
     def try_another_coordinator(self):
@@ -72,7 +72,7 @@ class Client:
     def operation(self, op, **known):
         """Yields the line, for the caller to add what it gets. An error ends the operation, and is written down."""
         via = ":".join(self.addresses[0])
-        line = {"op": op, "client": self.name, "via": via, "probe": self.is_probe, "idle_since": self.last_used, **known}
+        line = {"op": op, "client": self.name, "via": via, "probe": self.is_probe, "connected_at": self.connected_at, "idle_since": self.last_used, **known}
         wire = socket.socket(fileno=os.dup(self.connection.fileno()))
 
         def give_up():
@@ -95,6 +95,7 @@ class Client:
                 self.connection.rollback()
         alarm.cancel()
         wire.close()
+        line["is_disconnected"] = self.connection.closed
         if self.connection.closed or self.is_probe or "gave_up" in line:
             self.disconnect()
         if "gave_up" in line:
@@ -199,6 +200,25 @@ class Client:
                 line["serial"] = self.rows(books.LATEST)[0][0]
             if self.connection or self.connect():
                 self.recording.ending.wait(idles_for)
+
+    def reside(self):
+        """Gives each of its sessions a setting, prepared statements and a temporary table, and keeps using them."""
+        settled = None
+        for serial in self.turns(0.5):
+            if settled is not self.connection:
+                with self.operation("settle") as line:
+                    self.connection.execute(f"SET resident.mark = '{serial}'; CREATE TEMPORARY TABLE IF NOT EXISTS belongings (n int) DISTRIBUTED BY (n)")
+                    self.connection.execute("DEALLOCATE ALL; PREPARE mark AS SELECT current_setting('resident.mark'), pg_backend_pid()")
+                    line["mark"] = [str(serial), self.connection.info.backend_pid]
+                    settled = self.connection
+                continue
+            with self.operation("acquire", serial=serial) as line:
+                line["commit_sent"] = now()
+                self.connection.execute(f"INSERT INTO belongings VALUES ({serial})")
+            if self.connection:
+                with self.operation("recall") as line:
+                    line["mark"] = list(self.rows("EXECUTE mark")[0])
+                    line["belongings"] = [n for [n] in self.rows("SELECT n FROM belongings")]
 
     def knock(self):
         for _ in self.turns(0.6):
@@ -321,6 +341,8 @@ class Recording:
         for number, address in enumerate(self.addresses):
             self.start(f"reader {number}", [address], Client.read, 2)
             self.start(f"watcher {number}", [address], Client.glance)
+            self.start(f"resident {number}", [address], Client.reside)
+            self.start(f"repeater {number}", [address], Client.read_twice)
             self.start(f"clerk {number}", [address], Client.knock, login=rights.CLERK)
             self.start(f"visitor {number}", [address], Client.visit, login={"user": rights.VISITOR})
             self.start(f"operator {number}", [address], Client.oversee)

@@ -24,7 +24,7 @@ use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::raft::{Fence, Peers};
+use crate::raft::{Fence, Fenced, Peers};
 use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
 use crate::{Changes, Leader};
@@ -50,6 +50,12 @@ impl Call for ShareContinuity {
     const NAME: &'static str = "share_continuity";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
+}
+
+impl Fenced for ShareContinuity {
+    fn fence(&mut self) -> &mut Option<Fence> {
+        &mut self.fence
+    }
 }
 
 impl Continuity {

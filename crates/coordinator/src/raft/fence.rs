@@ -23,7 +23,6 @@ use model::{CoordinatorId, Result, SqlError};
 use super::Peers;
 use super::confirm::WhichTerm;
 use super::format::{Append, AskForVote, HandOver, InstallSnapshot};
-use crate::vouching::ShareContinuity;
 
 /// Who is calling, and the generations that it knows.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +46,7 @@ macro_rules! fenced {
     )*};
 }
 
-fenced!(Append, AskForVote, HandOver, InstallSnapshot, ShareContinuity, WhichTerm);
+fenced!(Append, AskForVote, HandOver, InstallSnapshot, WhichTerm);
 
 impl Peers {
     /// The generations as this process knows them. Its own is the one with which it started.

@@ -39,7 +39,7 @@ pub use self::bounds::check_size;
 pub use self::confirm::{Attestation, Verdict};
 use self::disk::Disk;
 pub use self::election::{IsCoordinatorStarved, Punctuality};
-pub use self::fence::Fence;
+pub use self::fence::{Fence, Fenced};
 pub use self::machine::Applied;
 use self::machine::Machine;
 pub use self::rejoin::DeclareLost;
