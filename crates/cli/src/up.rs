@@ -88,6 +88,7 @@ pub async fn in_foreground(options: &Options) -> Result<()> {
 
 fn announce(status: &Status, dir: &Path) -> Result<()> {
     println!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
+    println!("To spread many clients over the coordinators, give them {}\n", status.balanced_dsn);
     let ClusterFolder { config, secrets, .. } = ClusterFolder::open(dir)?;
     if config.requires_authentication() {
         println!("The first password is in {}", secrets.password_file().display());

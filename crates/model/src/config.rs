@@ -422,8 +422,21 @@ impl ClusterConfig {
 
     /// Names every coordinator, so it is all that a client needs.
     pub fn dsn(&self) -> String {
-        let addresses: Vec<_> = self.coordinator_ids().map(|coordinator| self.sql_address(coordinator)).collect();
-        format!("postgresql://ledgerline@{}/ledgerline", addresses.join(","))
+        format!("postgresql://ledgerline@{}/ledgerline", self.sql_addresses())
+    }
+
+    /// The same, with the coordinators tried in a random order. libpq knows how from version 16, and before it refuses.
+    pub fn balanced_dsn(&self) -> String {
+        format!("{}?load_balance_hosts=random&connect_timeout=3", self.dsn())
+    }
+
+    /// The same for JDBC.
+    pub fn jdbc_url(&self) -> String {
+        format!("jdbc:postgresql://{}/ledgerline?user=ledgerline&loadBalanceHosts=true", self.sql_addresses())
+    }
+
+    fn sql_addresses(&self) -> String {
+        Vec::from_iter(self.coordinator_ids().map(|coordinator| self.sql_address(coordinator))).join(",")
     }
 
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among

@@ -10,6 +10,8 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub dsn: String,
+    /// Release 0.1 has none.
+    pub balanced_dsn: Option<String>,
     pub console: String,
     pub healthy: bool,
     pub takes_writes: bool,

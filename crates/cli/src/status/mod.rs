@@ -37,6 +37,9 @@ const HOSTS_ASKED_AT_ONCE: usize = 64;
 #[derive(Serialize)]
 pub struct Status {
     pub dsn: String,
+    /// These two spread their clients over the coordinators.
+    pub balanced_dsn: String,
+    pub jdbc_url: String,
     /// The leader's, or else that of any coordinator that is running.
     pub console: String,
     /// Every process is up, and every segment has two whole copies without known damage, and no third that is
@@ -175,6 +178,8 @@ impl Status {
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         Status {
             dsn: config.dsn(),
+            balanced_dsn: config.balanced_dsn(),
+            jdbc_url: config.jdbc_url(),
             console: config
                 .console_url(leader.or_else(|| config.coordinator_ids().find(is_running)).unwrap_or_default()),
             healthy: error.is_none() && processes.iter().all(|process| process.state == State::Up),

@@ -40,7 +40,8 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
         paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
     }
     paragraphs.extend(status.error.iter().map(|error| format!("Error: {error}")));
-    let Status { dsn, console, .. } = status;
+    let Status { dsn, balanced_dsn, jdbc_url, console, .. } = status;
+    paragraphs.push(format!("To spread clients over the coordinators, use\n  {balanced_dsn}\n  {jdbc_url}"));
     paragraphs.push(format!("The cluster is {}.\nConsole: {console}\nConnect with: psql \"{dsn}\"\n", verdict(status)));
     paragraphs.join("\n\n")
 }

@@ -1,6 +1,7 @@
 //! A session runs on the coordinator to which its client connected. It outlasts the leader, and yet all three
 //! coordinators act as one server.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -331,4 +332,17 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
     status.on_host(&doomed).kill();
     let finished = tokio::time::timeout(Duration::from_secs(60), last.as_mut().finish()).await;
     assert_eq!(finished.unwrap().unwrap(), 1 << 20);
+}
+
+#[tokio::test]
+async fn clients_of_the_balanced_dsn_are_spread_over_the_coordinators() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let dsn = cluster.status().await.balanced_dsn.unwrap();
+    let mut coordinators = HashSet::new();
+    for _ in 0..60 {
+        let (client, connection) = tokio_postgres::connect(&dsn, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        coordinators.insert(client.query_one("SELECT pg_backend_pid() % 3", &[]).await.unwrap().get::<_, i32>(0));
+    }
+    assert_eq!(coordinators.len(), 3);
 }
