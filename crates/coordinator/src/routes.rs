@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::call::Address;
-use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, TxnId};
+use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{Place, RouteTarget};
 use tokio::time::Instant;
@@ -18,6 +18,7 @@ use crate::Leader;
 
 /// Well past the time that a failover takes.
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
+const LONGEST_FAILOVER_PATIENCE: Duration = Duration::from_secs(50);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Which copies a statement that only reads may use.
@@ -37,8 +38,10 @@ pub struct Route {
     pub host: HostId,
     /// For a primary, the epoch since which it has been one. For a mirror, an epoch in which it was one.
     pub epoch: Epoch,
+    /// The term of the leader that made it.
+    pub term: Term,
     pub(crate) target: RouteTarget,
-    lease: Arc<()>,
+    pub(crate) lease: Arc<()>,
 }
 
 impl Route {
@@ -68,9 +71,13 @@ impl Leader {
 
     /// Like [`Leader::route`], for a statement that only reads. If the preferred member cannot answer, the other does.
     pub async fn read_route(&self, segment: SegmentId, prefers_mirror: bool) -> Result<Route> {
-        let find = || match prefers_mirror.then(|| self.mirror_route_now(segment)).flatten() {
+        let mirror = || self.mirror_route_now(segment).filter(|route| !self.is_suspect(route));
+        let find = || match prefers_mirror.then(mirror).flatten() {
             Some(route) => Ok(Some(route)),
-            None => Ok(self.route_now(segment)?.or_else(|| self.mirror_route_now(segment))),
+            None => Ok(match self.route_now(segment)? {
+                Some(primary) if !self.is_suspect(&primary) => Some(primary),
+                primary => mirror().or(primary),
+            }),
         };
         self.await_route(segment, find).await
     }
@@ -85,9 +92,9 @@ impl Leader {
         if let Some(route) = find()? {
             return Ok(route);
         }
-        let deadline = Instant::now() + FAILOVER_PATIENCE;
+        let began = Instant::now();
         self.while_leading(async {
-            while Instant::now() < deadline {
+            while began.elapsed() < self.failover_patience() {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
                 if let Some(route) = find()? {
                     return Ok(route);
@@ -113,15 +120,18 @@ impl Leader {
         self.serve_until(|state| !state.membership(segment).still_has(route.target)).await;
     }
 
-    /// Like [`Leader::route_lost`], for many routes at once. Returns the segment whose route was lost, or `None` if
-    /// instead this leader was deposed, lost its majority or found that its log has lost commits.
-    pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
-        let lost_in = |state: &protocol::ClusterState| {
-            let mut routes = segments.iter().zip(routes);
-            routes.find(|(segment, route)| !state.membership(**segment).still_has(route.target)).map(|(it, _)| *it)
-        };
-        self.serve_until(|state| lost_in(state).is_some()).await;
-        lost_in(&self.applied().state)
+    /// The hosts that are under suspicion, which comes before they are given up, if they ever are.
+    pub fn suspects(&self) -> Vec<HostId> {
+        self.heartbeats.suspects.borrow().iter().copied().collect()
+    }
+
+    fn is_suspect(&self, route: &Route) -> bool {
+        self.heartbeats.suspects.borrow().contains(&route.host)
+    }
+
+    /// How long to wait for a failover. It takes longer while the cluster is running late.
+    pub(crate) fn failover_patience(&self) -> Duration {
+        self.heartbeats.patience().stretch(FAILOVER_PATIENCE).min(LONGEST_FAILOVER_PATIENCE)
     }
 
     /// Returns when the memberships meet a condition, or when this leader can serve no statement any more.
@@ -133,7 +143,7 @@ impl Leader {
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {
-        matches!(self.route_now(segment), Ok(Some(_)))
+        matches!(self.route_now(segment), Ok(Some(route)) if !self.is_suspect(&route))
     }
 
     /// Waits until the segments' memberships meet a condition.
@@ -163,6 +173,7 @@ impl Leader {
                 address: self.address_of(primary.place),
                 host: primary.place.host,
                 epoch: membership.tenure,
+                term: self.term(),
                 target,
                 lease,
             })),
@@ -180,7 +191,8 @@ impl Leader {
         let lease = leases.entry((segment, target)).or_default().clone();
         drop(leases);
         let epoch = applied.state.membership(segment).epoch;
-        Some(Route { address: self.address_of(mirror.place), host: mirror.place.host, epoch, target, lease })
+        let address = self.address_of(mirror.place);
+        Some(Route { address, host: mirror.place.host, epoch, term: self.term(), target, lease })
     }
 }
 

@@ -19,13 +19,14 @@ use model::{StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote, Watermark,
+    WriteSetDigest,
 };
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::raft::check_size;
-use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL, no_whole_copy};
+use crate::routes::{RECHECK_INTERVAL, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
@@ -88,6 +89,17 @@ impl Leader {
         let open = self.open.note(self.term());
         let has_begun = txn < TxnId { term: open.term, sequence: open.next };
         has_begun.then(|| self.applied().state.status(txn, &open))
+    }
+
+    /// Like [`Leader::status`], for a coordinator that is to tell its client. It says `Committed` only once an older log
+    /// would be noticed, which takes a commit of this term.
+    pub async fn resolve(self: &Arc<Self>, txn: TxnId) -> Result<TxnStatus> {
+        self.require_current_log().await?;
+        let status = self.status(txn).unwrap_or(TxnStatus::Forgotten);
+        if status == TxnStatus::Committed && !self.have_witnessed_all(&self.applied().state).await {
+            return Err(outcome_unknown(txn));
+        }
+        Ok(status)
     }
 }
 
@@ -187,13 +199,16 @@ impl Transaction {
         answer: &mut Option<oneshot::Sender<Result<CommitNumber>>>,
     ) -> Result<CommitNumber> {
         let leader = self.leader.clone();
+        let first_asked_in = leader.applied().state.epoch();
         loop {
+            let (prepared_in, digests) = leader.while_leading(self.prepare(changes, first_asked_in)).await?;
             let record = CommitRecord {
                 txn: self.id,
-                prepared_in: leader.while_leading(self.prepare(changes)).await?,
+                prepared_in,
                 segments: changes.writes.keys().map(|segment| u32::from(segment.0)).collect(),
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
+                digests,
             };
             leader.refuse_if_log_has_lost_commits().await?;
             debug_assert!(
@@ -219,8 +234,12 @@ impl Transaction {
         }
     }
 
-    /// Returns the epoch in which every touched segment has prepared.
-    async fn prepare(&self, changes: &Changes) -> Result<Epoch> {
+    /// Returns the epoch in which every touched segment has prepared, and the digests that came with the votes.
+    async fn prepare(
+        &self,
+        changes: &Changes,
+        first_asked_in: Epoch,
+    ) -> Result<(Epoch, Vec<(SegmentId, WriteSetDigest)>)> {
         let leader = &self.leader;
         let mut unmirrored_since = None;
         loop {
@@ -229,13 +248,13 @@ impl Transaction {
             let has_changed = |now: &ClusterState| {
                 changes.writes.keys().any(|segment| now.membership(*segment).epoch > state.epoch())
             };
-            match state.prepares(self.id, &changes.writes) {
+            match state.prepares(self.id, &changes.writes, first_asked_in) {
                 Ok(prepares) => {
                     unmirrored_since = None;
                     let votes = try_join_all(prepares.into_iter().map(|(place, prepare)| self.ask(place, prepare)));
                     tokio::select! {
                         votes = votes => match votes {
-                            Ok(_) => return Ok(state.epoch()),
+                            Ok(digests) => return Ok((state.epoch(), digests.into_iter().flatten().collect())),
                             Err(Setback::Fatal(error)) => return Err(error),
                             Err(Setback::TryAgain) => {}
                         },
@@ -243,7 +262,9 @@ impl Transaction {
                     }
                 }
                 Err(segment) if state.membership(segment).primary.is_none() => return Err(no_whole_copy(segment)),
-                Err(segment) if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > FAILOVER_PATIENCE => {
+                Err(segment)
+                    if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > leader.failover_patience() =>
+                {
                     return Err(SqlError::unavailable(Site::Segment(segment))
                         .detail("It has no mirror, and a write is never acknowledged on one copy."));
                 }
@@ -253,9 +274,10 @@ impl Transaction {
         }
     }
 
-    async fn ask(&self, primary: Place, prepare: Prepare) -> Result<(), Setback> {
+    async fn ask(&self, primary: Place, prepare: Prepare) -> Result<Option<(SegmentId, WriteSetDigest)>, Setback> {
         match self.leader.log.peers.network.call(&self.leader.address_of(primary), &prepare).await {
-            Ok(Vote::Prepared) => Ok(()),
+            Ok(Vote::Prepared) => Ok(None),
+            Ok(Vote::PreparedAs(digest)) => Ok(Some((prepare.segment, digest))),
             Ok(Vote::Superseded) | Err(CallError::NotSent(_) | CallError::Lost(_)) => Err(Setback::TryAgain),
             Err(CallError::Refused(error)) => Err(Setback::Fatal(error)),
         }
@@ -273,7 +295,7 @@ impl Drop for Transaction {
     }
 }
 
-fn outcome_unknown(txn: TxnId) -> SqlError {
+pub fn outcome_unknown(txn: TxnId) -> SqlError {
     in_doubt(txn, "the coordinator failed over during COMMIT")
 }
 

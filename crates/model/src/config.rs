@@ -371,6 +371,15 @@ impl ClusterConfig {
         self.address(host, FIRST_SLOT_OFFSET + slot.0)
     }
 
+    /// The host on which a segment copy may listen at this address.
+    pub fn host_with_slot_at(&self, address: &str) -> Option<HostId> {
+        let port: u16 = address.rsplit_once(':')?.1.parse().ok()?;
+        self.host_ids().find(|host| {
+            let slot = port.checked_sub(self.host(*host).port + FIRST_SLOT_OFFSET).map(Slot);
+            slot.is_some_and(|slot| self.has_slot(*host, slot) && self.slot_address(*host, slot) == address)
+        })
+    }
+
     pub fn host_process_address(&self, host: HostId) -> Address {
         self.address(host, HOST_PROCESS_OFFSET)
     }
@@ -413,8 +422,21 @@ impl ClusterConfig {
 
     /// Names every coordinator, so it is all that a client needs.
     pub fn dsn(&self) -> String {
-        let addresses: Vec<_> = self.coordinator_ids().map(|coordinator| self.sql_address(coordinator)).collect();
-        format!("postgresql://ledgerline@{}/ledgerline", addresses.join(","))
+        format!("postgresql://ledgerline@{}/ledgerline", self.sql_addresses())
+    }
+
+    /// The same, with the coordinators tried in a random order. libpq knows how from version 16, and before it refuses.
+    pub fn balanced_dsn(&self) -> String {
+        format!("{}?load_balance_hosts=random&connect_timeout=3", self.dsn())
+    }
+
+    /// The same for JDBC.
+    pub fn jdbc_url(&self) -> String {
+        format!("jdbc:postgresql://{}/ledgerline?user=ledgerline&loadBalanceHosts=true", self.sql_addresses())
+    }
+
+    fn sql_addresses(&self) -> String {
+        Vec::from_iter(self.coordinator_ids().map(|coordinator| self.sql_address(coordinator))).join(",")
     }
 
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among

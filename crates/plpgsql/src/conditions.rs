@@ -47,19 +47,19 @@ impl From<SqlError> for Exception {
     }
 }
 
-impl Exception {
-    /// A handler that turns errors into NULL would otherwise give wrong answers, wherever Ledgerline lacks a feature, a
-    /// host or memory.
-    pub fn is_ledgerlines_own(&self) -> bool {
-        let state = self.error.state.as_str();
-        let is_of_own_class = ["08", "0A", "53", "54", "57", "XX"].contains(&&state[..2]);
-        !self.is_raised && (is_of_own_class || self.error.retry != Retry::Never || state == "58030")
-    }
+/// Whether PostgreSQL might have had no error at all. A handler that turns errors into NULL would give wrong answers if it
+/// caught these, wherever Ledgerline lacks a feature, a host or memory.
+pub fn is_ledgerlines_own(error: &SqlError) -> bool {
+    let state = error.state.as_str();
+    let is_of_own_class = ["08", "0A", "53", "54", "57", "XX"].contains(&&state[..2]);
+    is_of_own_class || error.retry != Retry::Never || matches!(state, "40001" | "58030")
+}
 
+impl Exception {
     pub fn matches(&self, condition: &Condition) -> bool {
         let state = self.error.state;
         match condition {
-            _ if self.is_ledgerlines_own() => false,
+            _ if !self.is_raised && is_ledgerlines_own(&self.error) => false,
             Condition::Others => !matches!(state, SqlState::ASSERT_FAILURE | SqlState::QUERY_CANCELED),
             Condition::State(wanted) => {
                 let class = wanted.as_str().strip_suffix("000");

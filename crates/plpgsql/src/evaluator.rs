@@ -5,9 +5,9 @@ use std::sync::Arc;
 use expr::system::FunctionId;
 use expr::{Context, Expr};
 use futures::FutureExt;
-use model::catalog::{Catalog, Numbering};
+use model::catalog::Catalog;
 use model::scram::Salt;
-use model::{Result, RoleId, SqlError, Type, Value};
+use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::{Environment, Parameters, Parsed, Statement};
 
@@ -48,7 +48,6 @@ pub struct Evaluator {
     /// Set if a session can take over. It then evaluates nothing volatile, and keeps the notices here, so that it can
     /// give up at any point and leave no trace.
     pub(crate) tentative: Option<Arc<Notices>>,
-    numbering: Numbering,
 }
 
 pub(crate) fn needs_session() -> SqlError {
@@ -59,7 +58,7 @@ pub(crate) fn needs_session() -> SqlError {
 
 impl Evaluator {
     pub(crate) fn new(facts: Arc<SessionFacts>, runtime: Arc<Runtime>, context: Context, tentative: Option<Arc<Notices>>) -> Self {
-        Self { facts, runtime, context, tentative, numbering: Numbering::default() }
+        Self { facts, runtime, context, tentative }
     }
 
     /// The one row of a query, or `None` if only a session can compute it.
@@ -155,8 +154,12 @@ impl Environment for Evaluator {
         1
     }
 
-    fn numbering(&self) -> &Numbering {
-        &self.numbering
+    fn fresh_object(&self) -> ObjectId {
+        unreachable!("a query makes no object")
+    }
+
+    fn fresh_role(&self) -> Result<RoleId> {
+        Err(needs_session())
     }
 
     fn fresh_salt(&self) -> Salt {

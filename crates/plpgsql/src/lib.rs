@@ -15,8 +15,9 @@ mod per_row;
 mod program;
 mod runtime;
 
+pub use conditions::is_ledgerlines_own;
 pub use evaluator::{Evaluator, SessionFacts, constant_row};
 pub use host::{Host, Reply};
-pub use interpreter::call;
+pub use interpreter::{call, too_deep};
 pub use per_row::with_routines;
 pub use runtime::{Notices, Runtime};

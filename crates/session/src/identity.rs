@@ -61,6 +61,11 @@ impl Identity {
         }
     }
 
+    /// Inside a function that has its owner's rights.
+    pub(crate) fn acting_as(&self, owner: &Role) -> Self {
+        Self { session: self.session.clone(), role: Some(Named::of(owner)) }
+    }
+
     /// After SET ROLE.
     pub(crate) fn with_role(&self, name: Option<&str>, roles: &Roles) -> Result<Self> {
         let role = name.filter(|name| *name != "none").map(|name| to_become(name, roles)).transpose()?;

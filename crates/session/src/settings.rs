@@ -68,6 +68,7 @@ const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Defi
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),
     setting("bytea_output", "hex", Kind::Only(&["hex"])),
+    setting("check_function_bodies", "on", Kind::Bool),
     reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
     setting("client_min_messages", "notice", Kind::Text),
     reported("DateStyle", "ISO, MDY", Kind::Only(&["iso", "isomdy", "mdy", "isous", "us"])),
@@ -179,6 +180,12 @@ pub(crate) struct Settings {
     local_identity: Option<Identity>,
 }
 
+/// What the local layer held before a function began.
+pub(crate) struct Overridden {
+    settings: Vec<(String, Option<String>)>,
+    identity: Option<Option<Identity>>,
+}
+
 impl Settings {
     /// What the client gives takes the place of what the role has.
     pub(crate) fn at_startup(role: &Role, given: &[(String, String)]) -> Result<Self> {
@@ -219,6 +226,25 @@ impl Settings {
         self.local.remove(name);
         if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);
         Ok(())
+    }
+
+    /// Puts a function's own settings in force, and with them its owner's rights if `owner` is given.
+    pub(crate) fn override_with(&mut self, settings: &[(String, String)], owner: Option<&Role>) -> Overridden {
+        let identity = owner.map(|owner| self.local_identity.replace(self.identity().acting_as(owner)));
+        let replace = |(name, value): &(String, String)| (name.clone(), self.local.insert(name.clone(), value.clone()));
+        Overridden { settings: settings.iter().map(replace).collect(), identity }
+    }
+
+    pub(crate) fn restore(&mut self, Overridden { settings, identity }: Overridden) {
+        for (name, earlier) in settings.into_iter().rev() {
+            match earlier {
+                Some(value) => self.local.insert(name, value),
+                None => self.local.remove(&name),
+            };
+        }
+        if let Some(earlier) = identity {
+            self.local_identity = earlier;
+        }
     }
 
     /// About what a clone takes.

@@ -383,6 +383,10 @@ impl Parsed {
         matches!(self.command(), Command::Call(_) | Command::Do(_))
     }
 
+    pub fn is_anonymous_block(&self) -> bool {
+        matches!(self.command(), Command::Do(_))
+    }
+
     pub fn is_query(&self) -> bool {
         matches!(self.command(), Command::Query(_))
     }

@@ -44,7 +44,7 @@ enum Flow<'p> {
     Return,
 }
 
-pub(crate) fn too_deep() -> SqlError {
+pub fn too_deep() -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
 }
 

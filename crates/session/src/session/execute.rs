@@ -11,15 +11,27 @@ use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
 use super::statements::{Outcome, verb_name};
-use super::{ENTRY_BYTES, Prepared, Session};
+use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
 use crate::parsing::Script;
+use crate::provisions::{Provisions, Shortage};
+use crate::settings::Settings;
 use crate::system_views::pg_settings::{self, Assignment, StatementSettings};
 use crate::system_views::{LISTING, Live, MODULES, Watcher};
 use crate::transaction::Transaction;
 
 /// So much of a result is formatted for the client at a time.
 const FETCH_BYTES: usize = 64 << 10;
+
+/// A statement some of whose calls have been made.
+struct Called {
+    /// With their results.
+    parsed: Parsed,
+    /// As they were before the calls, which may have changed them.
+    settings: Settings,
+    locks: Vec<(ObjectId, LockMode)>,
+    memory: Vec<Reservation>,
+}
 
 impl Session {
     pub async fn parse(&mut self, sql: &str) -> Result<Script> {
@@ -56,9 +68,9 @@ impl Session {
             None => (types.to_vec(), None),
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
             Some((parsed, None)) => {
-                self.begin_statement(None).await?;
+                self.begin_statement(None)?;
                 let view = self.view_for(parsed).await?;
-                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types))?;
+                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types), &Provisions::default()).0?;
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
@@ -87,6 +99,7 @@ impl Session {
             Some(Statement::Commit) => self.commit_block().await,
             // A cancel that came late for the last statement must not leave the client in its transaction.
             Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
+            _ if parsed.is_call() => Box::pin(self.call_for_client(parsed, parameters)).await,
             _ => match parsed.file_log() {
                 Some(log) => Box::pin(self.load_with_file_log(parsed, log, client)).await,
                 None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
@@ -133,15 +146,29 @@ impl Session {
         parameters: &[(Value, Type)],
     ) -> Result<(Statement, Option<ReadView>)> {
         let session_statement = parsed.as_session_statement();
-        self.begin_statement(session_statement.as_ref()).await?;
+        self.begin_statement(session_statement.as_ref())?;
         if let Some(statement) = session_statement {
+            self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
         let mut view = self.view_for(parsed).await?;
+        let mut provisions = Provisions::default();
+        let mut called: Option<Called> = None;
         loop {
-            let (mut bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            let (mut bound, memory) = match self.bind_again(parsed, &mut called, &view, parameters, &provisions) {
+                (_, Some(shortage)) => {
+                    provisions.fetch(shortage, self.open_transaction()).await?;
+                    continue;
+                }
+                (bound, None) => bound?,
+            };
+            self.routines.check_allows(&bound.statement)?;
             pg_settings::order_reads(&mut bound.statement)?;
-            if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
+            let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
+            if called.as_ref().is_some_and(|called| called.locks != bound.locks) {
+                return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
+            }
+            if needs_locks && called.is_none() {
                 self.handle.activity().waits_for_lock = true;
                 self.lock(&bound.locks, &view).await?;
                 self.handle.activity().waits_for_lock = false;
@@ -149,6 +176,16 @@ impl Session {
                 if bound_in != view.catalog {
                     continue;
                 }
+            }
+            if let Some(call) = bound.call {
+                let settings = self.settings.clone();
+                let first = || Called { parsed: parsed.clone(), settings, locks: bound.locks, memory: Vec::new() };
+                let called = called.get_or_insert_with(first);
+                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &view)).await?;
+                called.parsed.add_result(result);
+                called.memory.extend(memory);
+                view = Box::pin(self.view_after_call(&bound.statement, view)).await?;
+                continue;
             }
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
@@ -160,10 +197,26 @@ impl Session {
         }
     }
 
-    async fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
+    fn bind_again(
+        &mut self,
+        parsed: &Parsed,
+        called: &mut Option<Called>,
+        view: &ReadView,
+        parameters: &[(Value, Type)],
+        provisions: &Provisions,
+    ) -> (Result<(Bound, Reservation)>, Option<Shortage>) {
+        let parameters = Parameters::Values(parameters);
+        let Some(called) = called else { return self.bind(parsed, view, parameters, provisions) };
+        std::mem::swap(&mut self.settings, &mut called.settings);
+        let bound = self.bind(&called.parsed, view, parameters, provisions);
+        std::mem::swap(&mut self.settings, &mut called.settings);
+        bound
+    }
+
+    pub(super) fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
         if self.transaction.is_none() {
-            let leader = self.warehouse.leader().await?;
+            let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);
         }
@@ -177,25 +230,40 @@ impl Session {
     }
 
     async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+        if let Some(view) = &self.routines.scope.callers_view {
+            return Ok(view.clone());
+        }
         let view = self.open_transaction().view_for(statement).await?;
-        // A new leader drops the temporary tables of earlier terms. Were the session to go on, their names might find permanent tables.
-        let has_outlived_term = self.temp_tables_since.is_some_and(|term| term != view.leader.term());
-        if has_outlived_term && !view.catalog.has_schema(&self.temp_schema) {
+        // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
+        // on, their names might find permanent tables.
+        let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
+        if has_temp_schema && self.temp_schema_state == TempSchema::InDoubt {
+            self.temp_schema_state = TempSchema::Made;
+        } else if !has_temp_schema && self.temp_schema_state == TempSchema::Made {
             let message = "terminating connection because its temporary tables were lost in a failover";
             return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
         }
         Ok(view)
     }
 
-    fn bind(&self, parsed: &Parsed, view: &ReadView, parameters: Parameters) -> Result<(Bound, Reservation)> {
-        let transaction = self.transaction.as_ref().expect("a statement has begun");
-        self.memory.reservation().weigh(|| {
-            sql::bind(
-                parsed,
-                &Environment { session: self, transaction, view, context: self.context_at(view) },
-                parameters,
-            )
-        })
+    /// If there is a shortage, the result was made with placeholders.
+    fn bind(
+        &self,
+        parsed: &Parsed,
+        view: &ReadView,
+        parameters: Parameters,
+        provisions: &Provisions,
+    ) -> (Result<(Bound, Reservation)>, Option<Shortage>) {
+        let txn = self.transaction.as_ref().and_then(Transaction::id);
+        let mut shortage = None;
+        let bound = self.memory.reservation().weigh(|| {
+            let supply = provisions.supply(txn);
+            let environment = Environment { session: self, supply, view, context: self.context_at(view) };
+            let bound = sql::bind(parsed, &environment, parameters);
+            shortage = environment.supply.shortage();
+            bound
+        });
+        (bound, shortage)
     }
 
     /// Whether the statement writes, having checked that it may.
@@ -218,14 +286,14 @@ impl Session {
     }
 
     async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
-        let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
+        let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
-        let transaction = &*self.open_transaction();
-        let writer = transaction.writer();
-        writer.wait_out_drain().await;
+        let transaction = self.open_transaction();
+        let writer = transaction.writer().await?;
         for &(object, mode) in locks {
-            let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-            tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
+            if !writer.lock(object, mode, patience).await? {
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+            }
         }
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
         if transaction.has_fixed_snapshot() {
@@ -268,6 +336,22 @@ impl Session {
 
     /// The context of a statement that runs on this view.
     pub(super) fn context_at(&self, view: &ReadView) -> expr::Context {
+        let context = self.system_context_at(view);
+        if view.catalog.routines().next().is_none() {
+            return context;
+        }
+        let facts = self.facts_at(view, &context);
+        plpgsql::with_routines(context, facts, self.routines.runtime.clone())
+    }
+
+    pub(super) fn facts_at(&self, view: &ReadView, context: &expr::Context) -> plpgsql::SessionFacts {
+        let provisions = Provisions::default();
+        let supply = provisions.supply(None);
+        plpgsql::SessionFacts::of(&Environment { session: self, supply, view, context: context.clone() })
+    }
+
+    /// A context in which only the system's own functions can be called.
+    pub(super) fn system_context_at(&self, view: &ReadView) -> expr::Context {
         let role = self.current_role();
         let asker = Asker {
             role,
@@ -280,8 +364,7 @@ impl Session {
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
         let settings =
             StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
-        let is_in_block = self.transaction.as_ref().is_some_and(|transaction| transaction.is_explicit);
-        let layout_change = (!is_in_block).then(|| self.layout_change.clone());
+        let layout_change = (!self.is_in_block()).then(|| self.layout_change.clone());
         let live = Live { settings, watcher, database: self.database.clone(), layout_change };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }

@@ -164,7 +164,7 @@ impl Session {
         }
     }
 
-    async fn parse_own(&self, sql: &str) -> Result<crate::parsing::Script> {
+    pub(super) async fn parse_own(&self, sql: &str) -> Result<crate::parsing::Script> {
         self.warehouse.parse_queue.parse(sql, &self.memory, self.guard()).await
     }
 

@@ -49,6 +49,7 @@ pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
         WriteVerb::Update => "UPDATE",
         WriteVerb::Delete => "DELETE",
         WriteVerb::CreateTableAs => "SELECT",
+        WriteVerb::Refresh => "REFRESH MATERIALIZED VIEW",
         WriteVerb::CopyIn(_) => "COPY",
     }
 }
@@ -70,6 +71,7 @@ impl Session {
             Statement::Show(Some(name)) => Some(text_fields(&[Settings::proper_name(name)])),
             Statement::Show(None) => Some(text_fields(&["name", "setting"])),
             Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursor_fields(cursor),
+            Statement::Call(call) => super::routines::output_fields(&call.callee),
             Statement::Execute { name, .. } => self.prepared.get(name)?.fields.clone(),
             _ => None,
         }
@@ -77,7 +79,7 @@ impl Session {
 
     pub(super) fn dispatch(&mut self, query: Query, mut view: ReadView) -> Dispatch {
         // A statement that is a transaction by itself is mirrored by its commit, and would gain only a moment.
-        let is_alone = self.status() == Status::Idle && !self.script_has_several && view.work.statements.is_empty();
+        let is_alone = !self.is_in_block() && !self.script_has_several && view.work.statements.is_empty();
         view.is_mirrored = !is_alone && self.settings.mirrors_statements();
         let mut disabled = self.settings.disabled_rules();
         if self.transaction.as_ref().is_some_and(|transaction| transaction.isolation == Isolation::RepeatableRead) {
@@ -133,6 +135,7 @@ impl Session {
             }
             Statement::Write(write) => Ok(self.write(write, view).await?.0),
             Statement::Define { tag, changes } => {
+                self.check_routine_bodies(&changes)?;
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
@@ -163,7 +166,7 @@ impl Session {
     /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
     /// it comes after this one's commit, and in a transaction that does more it is left to the background.
     async fn cluster(&mut self, tables: &[Arc<Table>], changes: Vec<CatalogChange>, view: ReadView) -> Result<Outcome> {
-        let is_alone = self.status() == Status::Idle && !self.open_transaction().has_written();
+        let is_alone = !self.is_in_block() && !self.open_transaction().has_written();
         if !changes.is_empty() {
             self.change_catalog(&view, changes)?;
         }
@@ -189,7 +192,7 @@ impl Session {
         self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
         let mut finished = dispatch.run(&Delivery::Keep, None).await?;
-        let tag = Tag::Counted(verb_name(&verb));
+        let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
         let (outcome, count) = if returning {
             let count = finished.spool.rows_pushed();
             (Outcome::Rows(finished.take_rows(fields(&dispatch.query)), tag), count)
@@ -326,10 +329,7 @@ impl Session {
             }
             Statement::RollbackTo(name) => {
                 let position = self.find_savepoint("ROLLBACK TO SAVEPOINT", &name)?;
-                let savepoint = self.open_transaction().roll_back_to(position);
-                let number = savepoint.number;
-                self.settings = savepoint.settings.clone();
-                self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+                self.roll_back_to(position);
                 done("ROLLBACK")
             }
             Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).await.and(done("SET")),
@@ -377,7 +377,14 @@ impl Session {
         }
     }
 
-    fn savepoint(&mut self, name: String) -> Result<Outcome> {
+    pub(super) fn roll_back_to(&mut self, position: usize) {
+        let savepoint = self.open_transaction().roll_back_to(position);
+        let number = savepoint.number;
+        self.settings = savepoint.settings.clone();
+        self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+    }
+
+    pub(super) fn savepoint(&mut self, name: String) -> Result<Outcome> {
         self.require_block("SAVEPOINT")?;
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
@@ -424,6 +431,9 @@ impl Session {
     }
 
     async fn set_identity(&mut self, setting: &str, name: Option<&str>, local: bool) -> Result<()> {
+        if self.routines.scope.has_owners_rights {
+            return Err(SqlError::denied(format!("cannot set parameter \"{setting}\" within security-definer function")));
+        }
         let view = self.open_transaction().view().await?;
         let identity = match setting {
             "role" => self.settings.identity().with_role(name, view.catalog.roles())?,
@@ -463,7 +473,7 @@ impl Session {
         Ok(value.to_owned())
     }
 
-    fn settings_to_change(&mut self) -> &mut Settings {
+    pub(super) fn settings_to_change(&mut self) -> &mut Settings {
         if let Some(transaction) = &mut self.transaction {
             transaction.settings_before.get_or_insert_with(|| self.settings.clone());
         }
@@ -478,20 +488,21 @@ impl Session {
         })
     }
 
+    /// A routine counts as a transaction block.
+    pub(super) fn is_in_block(&self) -> bool {
+        self.status() != Status::Idle || self.routines.is_running()
+    }
+
     fn require_block(&self, verb: &str) -> Result<()> {
         let message = format!("{verb} can only be used in transaction blocks");
-        if self.status() == Status::Idle {
-            Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
-        } else {
-            Ok(())
-        }
+        if self.is_in_block() { Ok(()) } else { Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)) }
     }
 
     /// For a statement that runs transactions of its own. They would wait for ever for a lock that this one holds,
     /// as it can without BEGIN if a write came earlier in the query string.
     fn refuse_in_block(&mut self, verb: &str) -> Result<()> {
         let message = format!("{verb} cannot run inside a transaction block");
-        if self.status() == Status::Idle && !self.open_transaction().has_locked_or_written() {
+        if !self.is_in_block() && !self.open_transaction().has_locked_or_written() {
             Ok(())
         } else {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))

@@ -6,13 +6,14 @@ mod absent;
 mod constraints;
 mod privileges;
 mod relations;
+mod routines;
 
 use model::catalog::{Privileges, Relation};
 
 use crate::{Module, Snapshot};
 
 pub(crate) const MODULES: &[Module<Snapshot>] =
-    &[absent::MODULE, constraints::MODULE, privileges::MODULE, relations::MODULE];
+    &[absent::MODULE, constraints::MODULE, privileges::MODULE, relations::MODULE, routines::MODULE];
 
 type System = crate::Relation<Snapshot>;
 
@@ -29,6 +30,7 @@ impl Snapshot {
     fn relations_with(&self, privileges: Privileges) -> impl Iterator<Item = &Relation> {
         self.relations().filter(move |relation| {
             !self.is_others_temp_schema(&relation.name().schema)
+                && !relation.is_materialized_view()
                 && (self.privileges(relation.id()).intersects(privileges) || self.acts_as(self.owner(relation.id())))
         })
     }

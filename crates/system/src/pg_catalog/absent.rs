@@ -48,10 +48,6 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_inherits(2611) {
             inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
         }
-        pg_catalog.pg_matviews(12038) {
-            schemaname: Name, matviewname: Name, matviewowner: Name, tablespace: Name, hasindexes: Bool,
-            ispopulated: Bool, definition: Text,
-        }
         pg_catalog.pg_opclass(2616) {
             oid: Oid, opcmethod: Oid, opcname: Name, opcnamespace: Oid, opcowner: Oid, opcfamily: Oid, opcintype: Oid,
             opcdefault: Bool, opckeytype: Oid,

@@ -6,6 +6,7 @@ use model::{ColumnNumber, ObjectId, Result, RoleId, Type, Value};
 use super::database::PG_DATABASE;
 use super::relations::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE};
 use super::roles::PG_AUTHID;
+use super::routines::PG_PROC;
 use crate::{Args, IntoValue, Module, Snapshot, function, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -44,6 +45,7 @@ impl Address {
             Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
             Subject::Object(object, Part::Column(column)) => Address { catalog: &PG_CLASS, object, column },
             Subject::Object(id, Part::Whole) if snapshot.catalog.get(id).is_some() => whole(&PG_CLASS, id),
+            Subject::Object(id, Part::Whole) if snapshot.catalog.routine(id).is_some() => whole(&PG_PROC, id),
             Subject::Object(id, Part::Whole) => whole(&PG_NAMESPACE, id),
         }
     }

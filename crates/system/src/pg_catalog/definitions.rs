@@ -5,7 +5,6 @@ use model::Type::{Bool, Int4, Int8, Oid, Text};
 use model::catalog::{CheckConstraint, Definition, Distribution, Relation, Table};
 use model::{ObjectId, Registry, Result, Value};
 
-use crate::listing::as_users_view;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
 
 pub const MODULE: Module<Snapshot> = Module {
@@ -57,8 +56,11 @@ fn view(snapshot: &Snapshot, args: Args) -> Result<Value> {
 }
 
 impl sql::Reader for Snapshot {
-    fn is_on_search_path(&self, relation: ObjectId) -> bool {
-        self.relation(relation).is_some_and(|relation| self.is_visible(relation))
+    fn is_on_search_path(&self, object: ObjectId) -> bool {
+        match self.catalog.routine(object) {
+            Some(routine) => self.is_routine_visible(routine),
+            None => self.relation(object).is_some_and(|relation| self.is_visible(relation)),
+        }
     }
 
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String> {
@@ -76,7 +78,9 @@ pub fn expression(snapshot: &Snapshot, of: &Relation, definition: &Definition, i
 }
 
 pub fn view_definition(snapshot: &Snapshot, relation: &Relation, is_pretty: bool) -> Option<String> {
-    Some(format!(" {};", expression(snapshot, relation, &as_users_view(relation)?.query, is_pretty)?))
+    // The system's views have no query.
+    let query = relation.query().filter(|query| !query.terms.is_empty())?;
+    Some(format!(" {};", expression(snapshot, relation, query, is_pretty)?))
 }
 
 /// `adbin` and `conbin` are SQL already. Only the pretty form needs the definition that they were printed from.

@@ -12,10 +12,13 @@ mod object_names;
 mod privileges;
 mod relations;
 mod roles;
+mod routine_sql;
 mod routines;
 mod types;
 
 pub(crate) use definitions::{check_clause, expression, view_definition};
+pub(crate) use routine_sql::default as parameter_default;
+pub(crate) use routines::result_type;
 pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
 
 use crate::{Module, Snapshot};

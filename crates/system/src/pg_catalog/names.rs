@@ -3,7 +3,7 @@
 //! Invariant: a name that is spelled here finds the same object when the same session reads it back.
 
 use expr::quote_identifier;
-use model::catalog::{Privileges, QualifiedName, Relation, no_such_schema};
+use model::catalog::{self, SignatureType, Privileges, QualifiedName, Relation, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
 
 use super::{in_signature, spell_type_with_oid};
@@ -90,28 +90,51 @@ impl Snapshot {
         Some(RowType { is_array: element.is_some(), ..self.row_type(relation.id().0)? })
     }
 
-    fn routines_named(&self, text: &str) -> Result<impl Iterator<Item = &Routine> + use<'_>> {
-        let parts = split(text)?;
-        let name = parts.strip_prefix(&[PG_CATALOG.0.to_owned()]).unwrap_or(&parts).join(".");
-        Ok(self.listing.routines().filter(move |routine| routine.name == name))
+    /// The id and the input types of each function that a name finds. One hides those of later schemas that take the same.
+    fn routines_named(&self, parts: &[String]) -> Vec<(ObjectId, Vec<u32>)> {
+        let (schemas, name): (Vec<&str>, _) = match parts {
+            [name] => (self.search_path(true).collect(), name),
+            [schema, name] => (vec![schema], name),
+            _ => return Vec::new(),
+        };
+        let mut found = Vec::new();
+        for schema in schemas {
+            let built_in = self.listing.routines().filter(|routine| schema == PG_CATALOG.0 && routine.name == *name);
+            found.extend(built_in.map(|it| (it.id, it.parameters.iter().map(|&ty| in_signature(ty).0).collect())));
+            let earlier = found.len();
+            for routine in self.catalog.routines_named(name).filter(|routine| routine.name.schema == schema) {
+                let types: Vec<_> = routine.input_types().map(SignatureType::oid).collect();
+                if found[..earlier].iter().all(|(_, other)| *other != types) {
+                    found.push((routine.id, types));
+                }
+            }
+        }
+        found
     }
 
-    fn find_only_routine(&self, text: &str) -> Result<Option<&Routine>> {
-        let mut found = self.routines_named(text)?;
-        match (found.next(), found.next()) {
-            (only, None) => Ok(only),
+    pub(crate) fn is_routine_visible(&self, routine: &catalog::Routine) -> bool {
+        self.routines_named(std::slice::from_ref(&routine.name.name)).iter().any(|(id, _)| *id == routine.id)
+    }
+
+    fn find_only_routine(&self, text: &str) -> Result<Option<ObjectId>> {
+        match self.routines_named(&split(text)?).as_slice() {
+            [] => Ok(None),
+            [(only, _)] => Ok(Some(*only)),
             _ => Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, format!("more than one function named \"{text}\""))),
         }
     }
 
-    fn find_overload(&self, text: &str) -> Result<Option<&Routine>> {
+    fn find_overload(&self, text: &str) -> Result<Option<ObjectId>> {
         let malformed = || SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "expected a left parenthesis");
         let (name, list) =
             text.trim_end().strip_suffix(')').and_then(|call| call.split_once('(')).ok_or_else(malformed)?;
-        let types =
-            list.split(',').filter(|_| !list.trim().is_empty()).map(|ty| Ok(sql::parse_type(ty)?.unconstrained()));
-        let types = types.collect::<Result<Vec<Type>>>()?;
-        Ok(self.routines_named(name)?.find(|routine| routine.parameters == types))
+        let oid = |ty: &str| match ty.trim() {
+            "anyelement" => Ok(SignatureType::AnyElement.oid()),
+            "anyarray" => Ok(SignatureType::AnyArray.oid()),
+            _ => Ok(in_signature(sql::parse_type(ty)?.unconstrained()).0),
+        };
+        let types = list.split(',').filter(|_| !list.trim().is_empty()).map(oid).collect::<Result<Vec<_>>>()?;
+        Ok(self.routines_named(&split(name)?).into_iter().find(|(_, inputs)| *inputs == types).map(|(id, _)| id))
     }
 
     /// The object that a name finds.
@@ -131,8 +154,8 @@ impl Snapshot {
                 let built_in = sql::parse_type(text).map(Type::oid);
                 return built_in.or_else(|error| self.find_row_type(text).map(RowType::oid).ok_or(error)).map(ObjectId);
             }
-            Registry::Proc => (text.to_owned(), self.find_only_routine(text)?.map(|routine| routine.id)),
-            Registry::Procedure => (text.to_owned(), self.find_overload(text)?.map(|routine| routine.id)),
+            Registry::Proc => (text.to_owned(), self.find_only_routine(text)?),
+            Registry::Procedure => (text.to_owned(), self.find_overload(text)?),
         };
         found.ok_or_else(|| expr::no_such_object(registry, &name))
     }
@@ -148,6 +171,14 @@ impl Snapshot {
             Registry::Namespace => quote_identifier(self.schema_name(id)?),
             Registry::Role => quote_identifier(&self.catalog.roles().get(RoleId(id.0))?.name),
             Registry::Type => spell_type_with_oid(self, id.0, None)?,
+            Registry::Proc if let Some(routine) = self.catalog.routine(id) => {
+                let found = self.routines_named(std::slice::from_ref(&routine.name.name));
+                spell_name(&routine.name, matches!(found[..], [(only, _)] if only == id))
+            }
+            Registry::Procedure if let Some(routine) = self.catalog.routine(id) => {
+                let types: Vec<_> = routine.input_types().map(|ty| ty.to_string()).collect();
+                format!("{}({})", spell_name(&routine.name, self.is_routine_visible(routine)), types.join(","))
+            }
             Registry::Proc => {
                 let name = &self.listing.routine(id)?.name;
                 let is_overloaded = self.listing.routines().filter(|routine| routine.name == *name).count() > 1;
@@ -161,11 +192,14 @@ impl Snapshot {
     }
 
     pub(crate) fn spell_relation(&self, relation: &Relation) -> String {
-        let QualifiedName { schema, name } = relation.name();
-        match self.is_visible(relation) {
-            true => quote_identifier(name),
-            false => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
-        }
+        spell_name(relation.name(), self.is_visible(relation))
+    }
+}
+
+pub(crate) fn spell_name(QualifiedName { schema, name }: &QualifiedName, is_visible: bool) -> String {
+    match is_visible {
+        true => quote_identifier(name),
+        false => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
     }
 }
 

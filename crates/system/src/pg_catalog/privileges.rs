@@ -5,7 +5,7 @@
 
 use model::Type::{Bool, Int2, Name, Oid, Text};
 use model::catalog::{DATABASE, Privileges, Relation, no_such_schema};
-use model::{ObjectId, Result, RoleId, SqlError, SqlState, Value};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
 
 use super::relations::has_dropped_column;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
@@ -32,6 +32,7 @@ pub const MODULE: Module<Snapshot> = Module {
         "has_any_column_privilege"(Text) = on_table;
         "has_column_privilege"(Text, Text) = on_column;
         "has_column_privilege"(Text, Int2) = on_column;
+        "has_function_privilege"(Text) = on_function;
         "has_schema_privilege"(Text) = on_schema;
         "has_database_privilege"(Text) = on_database;
         "pg_has_role"(Name) = on_role;
@@ -99,6 +100,18 @@ pub fn require_column(table: &Relation, name: &str) -> Result<()> {
     }
     let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name().name);
     Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+}
+
+fn on_function(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 1)?;
+    let function = match &args.values[question.object] {
+        Value::Text(signature) => snapshot.resolve(Registry::Procedure, signature)?,
+        _ => args.object(question.object),
+    };
+    match snapshot.catalog.routine(function) {
+        Some(_) => question.answer(snapshot, function),
+        None => Ok(snapshot.listing.routine(function).map(|_| true).into_value()),
+    }
 }
 
 fn on_schema(snapshot: &Snapshot, args: Args) -> Result<Value> {

@@ -8,8 +8,9 @@ use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
 use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
+use super::routines::PG_PROC;
 use super::types::Traits;
-use crate::listing::{as_users_view, is_table};
+use crate::listing::is_table;
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
 use crate::snapshot::{checks, columns, is_temp_schema};
@@ -28,6 +29,7 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_DEPEND,
         PG_TABLES,
         PG_VIEWS,
+        PG_MATVIEWS,
         PG_STAT_USER_TABLES,
         GP_DISTRIBUTION_POLICY,
     ],
@@ -76,19 +78,24 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = if index.is_some() { 'i' } else if is_table(relation) { 'r' } else { 'v' },
+        relkind: InternalChar = match is_table(relation) {
+            _ if index.is_some() => 'i',
+            _ if relation.is_materialized_view() => 'm',
+            true => 'r',
+            false => 'v',
+        },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
             (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
             (Relation::View(view), None) => view.columns.len(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
-        relhasrules: Bool = !is_table(relation),
+        relhasrules: Bool = !is_table(relation) || relation.is_materialized_view() && index.is_none(),
         relhastriggers: Bool = false,
         relhassubclass: Bool = false,
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
-        relispopulated: Bool = true,
+        relispopulated: Bool = index.is_some() || is_populated(relation),
         relreplident: InternalChar = if relation.as_table().is_some() && index.is_none() { 'd' } else { 'n' },
         relispartition: Bool = false,
         relrewrite: Oid = NO_OID,
@@ -99,6 +106,10 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relpartbound: NodeTree = NULL,
     }
 );
+
+fn is_populated(relation: &Relation) -> bool {
+    relation.as_table().and_then(|table| table.materialized.as_ref()).is_none_or(|view| view.is_populated)
+}
 
 fn modifier(column: &TableColumn) -> i32 {
     column.second_digits.map_or(column.ty.modifier(), i32::from)
@@ -227,15 +238,15 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
 
 /// To PostgreSQL a view is a table with a rule, and it is the rule that depends on what the view reads.
 const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
-    for view in snapshot.catalog.relations().filter_map(as_users_view) => {
-        oid: Oid = view.id,
+    for view in snapshot.catalog.relations().filter(|relation| relation.query().is_some()) => {
+        oid: Oid = view.id(),
         rulename: Name = "_RETURN",
-        ev_class: Oid = view.id,
+        ev_class: Oid = view.id(),
         ev_type: InternalChar = '1',
         ev_enabled: InternalChar = 'O',
         is_instead: Bool = true,
         ev_qual: NodeTree = "<>",
-        ev_action: NodeTree = snapshot.catalog.get(view.id).and_then(|view| view_definition(snapshot, view, false)),
+        ev_action: NodeTree = view_definition(snapshot, view, false),
     }
 );
 
@@ -249,11 +260,13 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     let rule = (PG_REWRITE.heading.id, Some(relation.id()));
     let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation)), 'n')];
     found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
-    if let Some(view) = as_users_view(relation) {
+    let caller = if relation.query().is_some() { rule } else { own };
+    found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id)), 'n')));
+    if let Some(query) = relation.query() {
         found.push((rule, own, 'i'));
-        found.extend(view.query.relations().map(|id| (rule, class(id), 'n')));
+        found.extend(query.relations().map(|id| (rule, class(id), 'n')));
         // As in PostgreSQL, nothing is recorded for the system's own schemas.
-        let named: Vec<_> = view.query.schemas().collect();
+        let named: Vec<_> = query.schemas().collect();
         let schemas = snapshot.catalog.schemas().filter(|(_, id)| named.contains(id));
         found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id)), 'n')));
     }
@@ -273,7 +286,7 @@ const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
 );
 
 const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
-    for table in snapshot.relations().filter(|relation| is_table(relation)) => {
+    for table in snapshot.relations().filter(|relation| is_table(relation) && !relation.is_materialized_view()) => {
         schemaname: Name = &table.name().schema,
         tablename: Name = &table.name().name,
         tableowner: Name = snapshot.role_name(snapshot.owner(table.id())),
@@ -290,6 +303,18 @@ const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
         schemaname: Name = &view.name().schema,
         viewname: Name = &view.name().name,
         viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
+        definition: Text = view_definition(snapshot, view, false),
+    }
+);
+
+const PG_MATVIEWS: System = relation!(pg_catalog.pg_matviews(12038), |snapshot|
+    for view in snapshot.catalog.relations().filter(|relation| relation.is_materialized_view()) => {
+        schemaname: Name = &view.name().schema,
+        matviewname: Name = &view.name().name,
+        matviewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
+        tablespace: Name = NULL,
+        hasindexes: Bool = !view.indexes().is_empty(),
+        ispopulated: Bool = is_populated(view),
         definition: Text = view_definition(snapshot, view, false),
     }
 );

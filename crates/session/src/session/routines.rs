@@ -1,0 +1,414 @@
+//! Runs the functions, procedures and DO blocks that were not inlined, and the SQL statements in them.
+//!
+//! A statement's calls are made before it runs, after it has its locks, and it is then bound again with their results.
+//! Where that order could give another answer than PostgreSQL's, the statement that would show it is refused.
+//!
+//! Invariant: only a CALL or DO that no [`monitor::Guard`] can abandon ends a transaction, so a commit is never cut short.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use memory::{Account, Reservation};
+use model::catalog::{Catalog, CatalogChange, Routine, Volatility};
+use model::{Batch, ObjectId, Result, SqlError, SqlState, Type, Value};
+use monitor::{Guard, TransactionStatus as Status};
+use plan::CopyOptions;
+use plan::logical::{Logical, Query};
+use plpgsql::{Evaluator, Host, Notices, Reply, Runtime};
+use sql::{CallResult, Callee, Invocation, Parsed, Statement, Write};
+
+use super::Session;
+use super::statements::{Outcome, Tag};
+use crate::copy_in::CopySource;
+
+const DEEPEST_NESTING: usize = 200;
+/// No user's savepoint can have this name.
+const SUBTRANSACTION: &str = "";
+
+/// What a session keeps about the routines that its statement is running.
+pub(super) struct Routines {
+    pub runtime: Arc<Runtime>,
+    pub notices: Arc<Notices>,
+    pub scope: Scope,
+}
+
+/// What the innermost routine may do. Outside all routines it is the default.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    depth: usize,
+    /// Set if it must see what its caller sees, and write nothing.
+    pub callers_view: Option<ReadView>,
+    /// Set if one call stands for any number of them, so that nothing may vary in it.
+    stands_for_many: bool,
+    /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
+    half_written: Vec<ObjectId>,
+    may_end_transaction: bool,
+    pub has_owners_rights: bool,
+}
+
+impl Routines {
+    pub fn new(memory: &Account, guard: Guard) -> Self {
+        let notices = Arc::<Notices>::default();
+        Self { runtime: Runtime::new(memory.clone(), notices.clone(), guard), notices, scope: Scope::default() }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.scope.depth > 0
+    }
+
+    /// Fails if the routine that is running may not run this statement.
+    pub fn check_allows(&self, statement: &Statement) -> Result<()> {
+        let Scope { callers_view, stands_for_many, half_written, .. } = &self.scope;
+        if callers_view.is_some() && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
+            return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
+        }
+        let Some(Query { root, .. }) = query_of(statement).filter(|_| self.is_running()) else { return Ok(()) };
+        if *stands_for_many && any_node(root, &|node| node.exprs().into_iter().any(expr::Expr::is_volatile)) {
+            return Err(SqlError::unsupported("a volatile expression in a function that is called for each row"));
+        }
+        let is_half_written = |node: &Logical| matches!(node, Logical::Scan(scan) if half_written.contains(&scan.table.id));
+        if any_node(root, &is_half_written) {
+            return Err(SqlError::unsupported("reading a table in a volatile function, while its caller writes that table")
+                .hint("Declare the function STABLE."));
+        }
+        Ok(())
+    }
+}
+
+fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
+    test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
+}
+
+fn write_of(statement: &Statement) -> Option<&Write> {
+    match statement {
+        Statement::Write(write) => Some(write),
+        Statement::Explain { statement, .. } => write_of(statement),
+        _ => None,
+    }
+}
+
+fn query_of(statement: &Statement) -> Option<&Query> {
+    match statement {
+        Statement::Query(query) | Statement::Write(Write { query, .. }) | Statement::Declare { query, .. } => Some(query),
+        Statement::Explain { statement, .. } => query_of(statement),
+        _ => None,
+    }
+}
+
+pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
+    let field = |(name, ty): &(String, Type)| Field { name: name.clone(), ty: *ty, origin: None };
+    callee.routine.outputs().next().map(|_| callee.columns.iter().map(field).collect())
+}
+
+impl Session {
+    /// CALL or DO.
+    pub(super) async fn call_procedure(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Reply> {
+        let (Statement::Call(invocation), Some(view)) = self.guard().run(self.resolve(parsed, parameters)).await? else {
+            return Err(SqlError::internal("CALL was bound as another statement"));
+        };
+        let _bound = self.bound_memory.take();
+        let Invocation { callee, arguments, output_arguments, .. } = *invocation;
+        let arguments = self.guard().run(self.arguments(arguments, &view)).await?;
+        let may_end_transaction = match self.routines.is_running() {
+            true => self.routines.scope.may_end_transaction,
+            false => self.status() == Status::Idle && !self.script_has_several,
+        };
+        let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
+        let catalog = view.catalog.clone();
+        // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
+        drop(view);
+        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog).await?;
+        let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
+        let mut spool = Spool::new(self.memory.clone());
+        spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
+        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, output_arguments })
+    }
+
+    pub(super) async fn call_for_client(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        let tag = if parsed.is_anonymous_block() { "DO" } else { "CALL" };
+        let reply = self.call_procedure(parsed, parameters).await?;
+        Ok(reply.rows.map_or_else(|| Outcome::Done(tag.to_owned()), |rows| Outcome::Rows(rows, Tag::Plain(tag))))
+    }
+
+    /// Makes a call that `statement` needs the result of.
+    pub(super) async fn call_function(
+        &mut self,
+        Invocation { callee, arguments, is_made_once, .. }: Invocation,
+        statement: &Statement,
+        view: &ReadView,
+    ) -> Result<(CallResult, Option<Reservation>)> {
+        self.guard.check()?;
+        let is_volatile = callee.routine.volatility == Volatility::Volatile;
+        let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
+        scope.stands_for_many |= !is_made_once;
+        if !is_volatile || !is_made_once {
+            scope.callers_view = Some(view.clone());
+        }
+        if let Some(write) = write_of(statement).filter(|_| is_volatile) {
+            let has_several_rows = |node: &Logical| matches!(node, Logical::Values { rows, .. } if rows.len() > 1);
+            if !is_made_once || any_node(&write.query.root, &has_several_rows) {
+                scope.half_written.push(write.table.id);
+            }
+        }
+        let outcome = match self.arguments(arguments, view).await {
+            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok((rows, memory)) => Ok((CallResult::Rows(Arc::new(rows)), Some(memory))),
+            Err(error) if is_made_once => Err(error),
+            Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok((CallResult::Varies, None)),
+            Err(error) if plpgsql::is_ledgerlines_own(&error) => Err(error),
+            Err(error) => Ok((CallResult::Failed(error), None)),
+        }
+    }
+
+    /// The view for a statement whose calls have been made. A query keeps its own, as in PostgreSQL. A write must see
+    /// what they wrote, or it might store rows in a table that they had emptied.
+    pub(super) async fn view_after_call(&mut self, statement: &Statement, view: ReadView) -> Result<ReadView> {
+        let has_written = !Arc::ptr_eq(&view.work, &self.open_transaction().work);
+        let Some(write) = write_of(statement).filter(|_| has_written) else { return Ok(view) };
+        let after = self.open_transaction().view().await?;
+        let views = |catalog| Catalog::relations(catalog).filter(|relation| relation.query().is_some());
+        let means_the_same = view.catalog.routines().eq(after.catalog.routines())
+            && view.catalog.get(write.table.id) == after.catalog.get(write.table.id)
+            && views(&view.catalog).all(|it| after.catalog.get(it.id()).is_none_or(|now| now.query() == it.query()));
+        if !means_the_same || any_node(&write.query.root, &|node| matches!(node, Logical::Scan(_))) {
+            return Err(SqlError::unsupported("a statement that reads and writes tables, and calls a function that writes")
+                .hint("Call the function in a statement of its own."));
+        }
+        Ok(after)
+    }
+
+    async fn arguments(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
+        let context = self.context_at(view);
+        if let Some(values) = memory::refusable(|| plpgsql::constant_row(&query, &context, true))? {
+            return Ok(values);
+        }
+        let fields = dispatch::fields(&query);
+        let mut rows = self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields);
+        Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
+    }
+
+    /// If this is abandoned, [`Session::fail`] restores what it would have.
+    async fn interpret(
+        &mut self,
+        callee: &Callee,
+        arguments: Vec<Value>,
+        mut scope: Scope,
+        catalog: &Catalog,
+    ) -> Result<(Vec<Vec<Value>>, Reservation)> {
+        if scope.depth >= DEEPEST_NESTING {
+            return Err(plpgsql::too_deep());
+        }
+        let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
+        let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
+        scope.depth += 1;
+        scope.has_owners_rights |= is_security_definer;
+        scope.may_end_transaction &= !is_security_definer && settings.is_empty();
+        let has_overrides = owner.is_some() || !settings.is_empty();
+        let overridden = has_overrides.then(|| self.settings_to_change().override_with(settings, owner.map(|it| &**it)));
+        let context = self.context.clone();
+        let outer = std::mem::replace(&mut self.routines.scope, scope);
+
+        let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
+        let outcome = plpgsql::call(&mut host, callee, arguments).await;
+
+        self.routines.scope = outer;
+        self.context = expr::Context { transaction_start: self.context.transaction_start, ..context };
+        overridden.into_iter().for_each(|overridden| self.settings.restore(overridden));
+        outcome
+    }
+
+    /// Called when the client's statement has failed.
+    pub(super) fn abandon_routines(&mut self) {
+        self.routines.runtime.abandon();
+        self.routines.scope = Scope::default();
+        if let Some(transaction) = &mut self.transaction {
+            transaction.savepoints.retain(|savepoint| savepoint.name != SUBTRANSACTION);
+        }
+    }
+
+    pub(super) fn check_routine_bodies(&self, changes: &[CatalogChange]) -> Result<()> {
+        for change in changes.iter().filter(|_| self.settings.is_on("check_function_bodies")) {
+            match change {
+                CatalogChange::ReplaceRoutine { old, new } if old.body == new.body && old.parameters == new.parameters => {}
+                CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
+                    self.routines.runtime.check_syntax(new)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_in_routine(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], most_rows: u64) -> Result<Reply> {
+        let controls_transaction = matches!(
+            parsed.as_session_statement(),
+            Some(
+                Statement::Begin { .. }
+                    | Statement::Commit
+                    | Statement::Rollback
+                    | Statement::Savepoint(_)
+                    | Statement::Release(_)
+                    | Statement::RollbackTo(_)
+            )
+        );
+        if controls_transaction || parsed.file_log().is_some() {
+            return Err(SqlError::unsupported("this way of controlling a transaction, in a function,"));
+        }
+        let reply = if parsed.is_call() {
+            self.call_procedure(parsed, parameters).await
+        } else {
+            let guard = self.guard();
+            let run = async {
+                let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
+                self.reply_to(outcome, most_rows).await
+            };
+            guard.run(run).await
+        };
+        self.bound_memory = None;
+        // They must keep their places among the routine's own.
+        self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice));
+        let reply = reply?;
+        self.adopt_assignments().await?;
+        Ok(reply)
+    }
+
+    async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
+        let mut rows = match outcome {
+            Outcome::Rows(rows, _) => rows,
+            Outcome::CopyOut(..) => return Err(no_client()),
+            Outcome::Done(tag) => {
+                let count = tag.rsplit(' ').next().and_then(|count| count.parse().ok());
+                return Ok(Reply { count: count.unwrap_or(0), ..Reply::default() });
+            }
+        };
+        let wanted = if most_rows == 0 { u64::MAX } else { most_rows };
+        let mut spool = Spool::new(self.memory.clone());
+        let mut count = 0;
+        while count < wanted
+            && let Some(batch) = rows.next((wanted - count) as usize).await?
+        {
+            count += batch.rows() as u64;
+            if most_rows > 0 {
+                spool.push(batch)?;
+            }
+        }
+        Ok(Reply { rows: Some(Rows::finished(rows.fields.clone(), spool)), count, ..Reply::default() })
+    }
+}
+
+struct SessionHost<'a> {
+    session: &'a mut Session,
+    /// Any statement may change what it knows, so it is made again after each.
+    evaluator: Option<Arc<Evaluator>>,
+    /// The positions of this routine's savepoints.
+    subtransactions: Vec<usize>,
+}
+
+impl Host for SessionHost<'_> {
+    fn runtime(&self) -> &Arc<Runtime> {
+        &self.session.routines.runtime
+    }
+
+    fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {
+        Box::pin(async move {
+            if let Some(evaluator) = &self.evaluator {
+                return Ok(evaluator.clone());
+            }
+            let session = &mut *self.session;
+            session.begin_statement(None)?;
+            let view = match session.routines.scope.callers_view.clone() {
+                Some(view) => view,
+                None => session.guard().run(session.open_transaction().view()).await?,
+            };
+            let context = session.system_context_at(&view);
+            let facts = session.facts_at(&view, &context);
+            Ok(self.evaluator.insert(Evaluator::tentative(context, facts, session.routines.runtime.clone())).clone())
+        })
+    }
+
+    fn run<'a>(&'a mut self, statement: Parsed, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>> {
+        self.evaluator = None;
+        Box::pin(async move { self.session.run_in_routine(&statement, parameters, most_rows).await })
+    }
+
+    fn run_text<'a>(&'a mut self, text: &'a str, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>> {
+        self.evaluator = None;
+        let session = &mut *self.session;
+        Box::pin(async move {
+            let script = session.parse_own(text).await?;
+            let may_end_transaction = std::mem::take(&mut session.routines.scope.may_end_transaction);
+            let mut reply = Ok(Reply::default());
+            for (position, statement) in script.statements.iter().enumerate() {
+                let most_rows = if position + 1 == script.statements.len() { most_rows } else { 0 };
+                reply = session.run_in_routine(statement, parameters, most_rows).await;
+                if reply.is_err() {
+                    break;
+                }
+            }
+            session.routines.scope.may_end_transaction = may_end_transaction;
+            reply
+        })
+    }
+
+    fn begin_subtransaction(&mut self) -> Result<()> {
+        self.session.savepoint(SUBTRANSACTION.to_owned())?;
+        self.subtransactions.push(self.session.open_transaction().savepoints.len() - 1);
+        Ok(())
+    }
+
+    fn end_subtransaction(&mut self, commits: bool) {
+        let position = self.subtransactions.pop().expect("a subtransaction has begun");
+        if !commits {
+            self.evaluator = None;
+            self.session.assignments = Default::default();
+            self.session.roll_back_to(position);
+        }
+        self.session.open_transaction().release(position);
+    }
+
+    fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>> {
+        self.evaluator = None;
+        let session = &mut *self.session;
+        Box::pin(async move {
+            if !session.routines.scope.may_end_transaction || !session.open_transaction().savepoints.is_empty() {
+                return Err(SqlError::new(SqlState::INVALID_TRANSACTION_TERMINATION, "invalid transaction termination"));
+            }
+            session.guard.check()?;
+            match commits {
+                true => session.commit().await?,
+                false => session.roll_back(),
+            }
+            session.begin_statement(None)
+        })
+    }
+
+    fn notice(&mut self, notice: &SqlError) {
+        self.session.routines.notices.push(notice);
+    }
+
+    fn pause(&mut self) -> BoxFuture<'_, Result<()>> {
+        tokio::task::yield_now().map(Ok).boxed()
+    }
+}
+
+struct NoClient;
+
+fn no_client() -> SqlError {
+    SqlError::unsupported("COPY to or from the client, in a function,")
+}
+
+impl CopySource for NoClient {
+    async fn begin(&mut self, _: &CopyOptions, _: usize) -> Result<()> {
+        Err(no_client())
+    }
+
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        Err(no_client())
+    }
+}
