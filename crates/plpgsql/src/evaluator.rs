@@ -1,9 +1,11 @@
 //! Evaluates the expressions that need no table, without a snapshot, a plan or a session.
 
+use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::system::FunctionId;
-use expr::{Context, Expr};
+use expr::{Column, ColumnId, Context, Expr};
 use futures::FutureExt;
 use model::catalog::Catalog;
 use model::scram::Salt;
@@ -80,16 +82,29 @@ impl Evaluator {
 
 /// Computes a query that is only a list of expressions. Gives `None` for any other.
 pub fn constant_row(query: &Query, context: &Context, allows_volatile: bool) -> Result<Option<Vec<Value>>> {
-    let exprs = match &query.root {
-        Logical::Project { input, exprs } if **input == Logical::unit() => exprs.as_slice(),
-        unit if *unit == Logical::unit() => &[],
-        _ => return Ok(None),
-    };
-    let mut is_possible = true;
-    for (_, expr) in exprs {
+    let mut layers = Vec::new();
+    let mut plan = &query.root;
+    while let Logical::Project { input, exprs } = plan {
+        layers.push(exprs);
+        plan = input;
+    }
+    let mut is_possible = *plan == Logical::unit();
+    for (_, expr) in layers.iter().copied().flatten() {
         expr.visit(&mut |part| is_possible &= can_evaluate(part, context, allows_volatile));
     }
-    is_possible.then(|| exprs.iter().map(|(_, expr)| expr::evaluate_constant(expr, context)).collect()).transpose()
+    if !is_possible {
+        return Ok(None);
+    }
+    let mut known: HashMap<ColumnId, Value> = HashMap::new();
+    for (column, expr) in layers.into_iter().rev().flatten() {
+        let mut expr = Cow::Borrowed(expr);
+        if !known.is_empty() {
+            let literal = |column: Column| Some(Expr::Literal(known.get(&column.id)?.clone(), column.ty));
+            expr.to_mut().replace(&mut |part| part.as_column().and_then(literal));
+        }
+        known.insert(column.id, expr::evaluate_constant(&expr, context)?);
+    }
+    Ok(query.outputs.iter().map(|(_, column)| known.get(&column.id).cloned()).collect())
 }
 
 fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {

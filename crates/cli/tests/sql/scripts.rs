@@ -127,7 +127,7 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
         }
         sql = format!("{sql}{line}\n");
         let is_in_quotes = sql.replace("\\'", "").matches('\'').count() % 2 == 1 && sql.matches('\'').count() % 2 == 1;
-        if !line.trim_end().ends_with(';') || is_in_quotes {
+        if !line.trim_end().ends_with(';') || is_in_quotes || sql.matches("$$").count() % 2 == 1 {
             continue;
         }
         let sql = std::mem::take(&mut sql);

@@ -38,7 +38,8 @@ pub(super) struct Routines {
 /// What the innermost routine may do. Outside all routines it is the default.
 #[derive(Clone, Default)]
 pub(super) struct Scope {
-    depth: usize,
+    /// The routines that are running, outermost first.
+    stack: Vec<ObjectId>,
     /// Set if it must see what its caller sees, and write nothing.
     pub callers_view: Option<ReadView>,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
@@ -56,7 +57,7 @@ impl Routines {
     }
 
     pub fn is_running(&self) -> bool {
-        self.scope.depth > 0
+        !self.scope.stack.is_empty()
     }
 
     /// Fails if the routine that is running may not run this statement.
@@ -141,6 +142,10 @@ impl Session {
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
+        // A call that may not be needed could recur for ever.
+        if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
+            return Ok((CallResult::Varies, None));
+        }
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
@@ -201,12 +206,12 @@ impl Session {
         mut scope: Scope,
         catalog: &Catalog,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
-        if scope.depth >= DEEPEST_NESTING {
+        if scope.stack.len() >= DEEPEST_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
         let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
-        scope.depth += 1;
+        scope.stack.push(*id);
         scope.has_owners_rights |= is_security_definer;
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let has_overrides = owner.is_some() || !settings.is_empty();

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use expr::{Coercion, Column, Expr};
+use itertools::Itertools;
 use model::catalog::{Language, Routine};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
@@ -45,6 +46,23 @@ fn single_query(Callee { routine, columns, .. }: &Callee) -> Result<Option<Box<a
     Ok(<[_; 1]>::try_from(parse(&routine.body)?).ok().and_then(|[only]| only.into_query()))
 }
 
+/// The one output of a query without FROM, unless that would evaluate something volatile twice.
+fn as_expression(rows: &Rows) -> Option<Expr> {
+    let mut value = rows.outputs[0].1.clone();
+    let mut plan = &rows.plan;
+    while let Logical::Project { input, exprs } = plan {
+        let definition = |part: &Expr| exprs.iter().find(|(column, _)| part.as_column() == Some(*column));
+        let mut volatile = Vec::new();
+        value.visit(&mut |part| volatile.extend(definition(part).filter(|(_, it)| it.is_volatile()).map(|(it, _)| it.id)));
+        if !volatile.iter().all_unique() {
+            return None;
+        }
+        value.replace(&mut |part| definition(part).map(|(_, expr)| expr.clone()));
+        plan = input;
+    }
+    (*plan == Logical::unit()).then_some(value)
+}
+
 fn first_row(plan: Logical) -> Logical {
     if plan.has_at_most_one_row() { plan } else { Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) } }
 }
@@ -57,9 +75,8 @@ impl Binder<'_> {
         if has_from && !allows_subqueries {
             return Ok(None);
         }
-        let mut body = self.body(call, &query)?;
-        if body.rows.plan == Logical::unit() && !self.has_deferred(&body.rows.outputs[0].1) {
-            let (_, mut value) = body.rows.outputs.remove(0);
+        let body = self.body(call, &query)?;
+        if let Some(mut value) = as_expression(&body.rows) {
             if body.is_called != Expr::TRUE {
                 let otherwise = Box::new(Expr::null(value.ty()));
                 value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
