@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
-use plan::physical::{NodeId, Plan};
+use plan::physical::{NodeId, Operator, Plan};
 use planner::{NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -72,6 +72,21 @@ impl Finished {
     pub async fn take_row_count(&mut self) -> Result<u64> {
         let count = self.take_rows(Fields::new()).next(1).await?;
         Ok(count.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64)
+    }
+
+    /// How many rows it inserted into the tables of this name, and how many it deleted from them. Each copy of a
+    /// replicated row counts.
+    pub fn rows_changed_in(&self, name: &str) -> (u64, u64) {
+        let metrics = || self.reports.iter().flat_map(|(_, report)| &report.metrics);
+        let rows_of = |node| metrics().filter(|metrics| metrics.node == node).map(|metrics| metrics.rows).sum::<u64>();
+        let mut inserted = 0;
+        let mut deleted = 0;
+        self.planned.plan.root.visit(&mut |node| match &node.operator {
+            Operator::Insert { table, .. } if table.name == name => inserted += rows_of(node.id),
+            Operator::Delete { table, .. } if table.name == name => deleted += rows_of(node.id),
+            _ => {}
+        });
+        (inserted, deleted)
     }
 
     pub fn take_rows(&mut self, fields: Fields) -> Rows {

@@ -10,6 +10,7 @@ use model::config::ClusterConfig;
 
 use crate::plan_queue::PlanQueue;
 use crate::registry::QueryRegistry;
+use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
 
 /// The coordinator only merges, so it needs few workers.
@@ -25,6 +26,7 @@ pub struct Dispatcher {
     /// Where segments send this coordinator their rows.
     pub(crate) address: Address,
     pub(crate) plan_queue: PlanQueue,
+    pub(crate) sequences: Arc<SequenceServer>,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -36,6 +38,7 @@ impl Dispatcher {
             executor: Executor::new(threads, broker, network.clone()),
             statistics: Statistics::new(network.clone()),
             queries: QueryRegistry::default(),
+            sequences: SequenceServer::start(&network),
             config,
             network,
             address,

@@ -15,6 +15,7 @@
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `plan_queue` | fetch what the planner needs, and give it a thread |
 //! | `read_view` | says what one statement sees |
+//! | `sequences` | answers the sites of a query when they use a sequence |
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
 mod attempt;
@@ -30,6 +31,7 @@ mod replanning;
 mod replay;
 mod resume;
 mod rows;
+mod sequences;
 mod stage;
 mod statistics;
 mod status;
@@ -38,9 +40,10 @@ pub use attempt::Finished;
 pub use dispatcher::Dispatcher;
 pub use outlet::Resumption;
 pub use query::{Dispatch, fields};
-pub use read_view::{ReadView, Work};
+pub use read_view::{ReadView, UnconfirmedKeys, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use rows::{Delivery, Field, Fields, Rows, Spool};
+pub use sequences::{DrawnValues, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
 pub use statistics::{Statistics, Storages};
 pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};

@@ -38,6 +38,7 @@ use crate::replanning::{History, Running};
 use crate::replay::Replay;
 use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
+use crate::sequences::SequenceUser;
 use crate::status::QueryRecord;
 
 /// Failover is promised within a minute.
@@ -57,6 +58,7 @@ pub struct Dispatch {
     /// For tests: whether to read every mirror that may answer.
     pub force_mirrors: bool,
     pub resumption: Resumption,
+    pub sequence_user: SequenceUser,
     /// The session's account, which pays for the plans and the buffered rows.
     pub memory: Account,
     pub record: Arc<QueryRecord>,
@@ -107,6 +109,7 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientData>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
+        let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome
             && self.may_be_needless(error)

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange};
-use model::{OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, TxnId};
+use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
@@ -20,6 +20,16 @@ pub struct Work {
     pub catalog: Vec<CatalogChange>,
     /// Accounts for `catalog`, with one reservation for each statement that added to it.
     pub memory: Vec<Arc<Reservation>>,
+    /// The tables whose keys must be checked once more, when the transaction commits.
+    pub unconfirmed: BTreeMap<ObjectId, UnconfirmedKeys>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct UnconfirmedKeys {
+    /// The oldest snapshot at which they were checked without the table's key lock.
+    pub checked_at: Option<CommitNumber>,
+    /// How many rows the transaction has written to the table.
+    pub rows: u64,
 }
 
 impl Work {

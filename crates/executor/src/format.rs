@@ -4,7 +4,8 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
-use model::{QueryId, RuleSet, SegmentStamp, Site};
+use model::catalog::SequenceOperation;
+use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::Job;
@@ -12,6 +13,7 @@ use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
+use crate::runtime::sequences::UseSequence;
 
 model::formats! {
     struct Job {
@@ -44,6 +46,7 @@ model::formats! {
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }
     #[since(V2)] call ObserveJob { 0 => query: QueryId, 1 => scans: Vec<NodeId> }
+    #[since(V2)] call UseSequence { 0 => query: QueryId, 1 => sequence: ObjectId, 2 => operation: SequenceOperation }
     call ListJobs { 0 => with_nodes: bool }
 
     struct JobProgress {

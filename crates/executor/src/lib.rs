@@ -29,4 +29,5 @@ pub use runtime::executor::Executor;
 pub use runtime::memory_need::{MemoryNeed, memory_need};
 pub use runtime::observation::{OBSERVED_SEGMENTS, ObserveJob};
 pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
+pub use runtime::sequences::UseSequence;
 pub use tables::{NewFile, Tables};

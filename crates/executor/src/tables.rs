@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use columnar::{FileSummary, VisibleFile};
-use model::{Result, StorageId};
+use model::{Result, Since, StorageId};
+use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
@@ -12,9 +13,24 @@ pub trait Tables: Send + Sync {
     /// Lists the visible files of `storage`, oldest first. The list omits this statement's own writes, so every call
     /// returns the same list.
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>>;
+    /// Lists only those that are new since some point.
+    fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>>;
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>>;
     /// Deletes rows, by their file's position in [`Tables::files`].
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()>;
+    /// The rows that have been given to [`Tables::delete`] so far.
+    fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>>;
+
+    /// The files that a scan or a fetch reads.
+    fn files_to_read(&self, table: &TableRef) -> Result<Arc<[VisibleFile]>> {
+        let storages: Vec<_> = table.partitioning.storages().collect();
+        let Some(since) = table.since else { return self.files_of_all(&storages) };
+        let mut files = Vec::new();
+        for storage in storages {
+            files.extend_from_slice(&self.files_since(storage, since)?);
+        }
+        Ok(files.into())
+    }
 
     /// The files of a table's partitions, one partition after another. A row id is a position in this list in its high
     /// 32 bits, and a row of that file in its low 32.

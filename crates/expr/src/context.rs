@@ -1,8 +1,10 @@
 //! What an expression may depend on besides its row.
 
+use std::fmt;
 use std::sync::Arc;
 
-use model::{Result, Rules};
+use model::catalog::{Run, SequenceOperation};
+use model::{ObjectId, Result, Rules};
 
 use crate::system::System;
 use crate::time::parse_datetime::Now;
@@ -23,6 +25,19 @@ pub struct Context {
     /// And these, which each site makes for itself when it starts to run a plan.
     pub sleep: Option<Arc<Sleep>>,
     pub wanted: Wanted,
+    pub sequences: Option<Arc<dyn Sequences>>,
+}
+
+/// The sequences, as the session of a query may use them.
+pub trait Sequences: Send + Sync {
+    /// Waits for the answer.
+    fn ask(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>>;
+}
+
+impl fmt::Debug for dyn Sequences {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Sequences")
+    }
 }
 
 /// A [`Context`] whose time zone has been looked up.
@@ -35,6 +50,7 @@ pub(crate) struct Clock {
     pub transaction_start: i64,
     pub statement_start: i64,
     pub system: Option<Arc<dyn System>>,
+    pub sequences: Option<Arc<dyn Sequences>>,
 }
 
 impl Clock {
@@ -44,7 +60,9 @@ impl Clock {
         let system = context.system.clone();
         let sleep = context.sleep.clone();
         let wanted = context.wanted.clone();
-        Ok(Self { zone, rules: context.rules.clone(), transaction_start, statement_start, system, sleep, wanted })
+        let sequences = context.sequences.clone();
+        let rules = context.rules.clone();
+        Ok(Self { zone, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

@@ -25,7 +25,7 @@ impl Interest {
 
 impl Wanted {
     /// The error is of the kind that never hides the real reason for a query's end.
-    pub(crate) fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         match &self.0 {
             Some(interest) if interest.strong_count() == 0 => Err(SqlError::interrupted("the query was abandoned")),
             _ => Ok(()),

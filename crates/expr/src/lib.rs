@@ -52,7 +52,7 @@ mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
-pub use context::Context;
+pub use context::{Context, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
 pub use functions::{MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};

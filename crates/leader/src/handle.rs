@@ -12,12 +12,15 @@ use model::config::ClusterConfig;
 use model::{QueryId, Result, SegmentId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
 
+use crate::sequences::Counters;
+
 /// The leader of one term. The methods that only pass a call on are documented at [`Leader`] and [`Admission`].
 #[derive(Clone)]
 pub struct LeaderHandle {
     pub(crate) leader: Arc<Leader>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) query_sequence: Arc<AtomicU64>,
+    pub(crate) counters: Arc<Counters>,
 }
 
 impl LeaderHandle {

@@ -9,6 +9,7 @@
 
 mod handle;
 mod locator;
+mod sequences;
 
 pub use coordinator::{
     Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route, Snapshot,
@@ -16,3 +17,4 @@ pub use coordinator::{
 };
 pub use handle::LeaderHandle;
 pub use locator::Locator;
+pub use sequences::{CounterOperation, SequenceRef};

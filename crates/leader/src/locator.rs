@@ -10,6 +10,7 @@ use model::config::ClusterConfig;
 use model::{Result, Site, SqlError, SqlState};
 
 use crate::LeaderHandle;
+use crate::sequences::Counters;
 
 /// Longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
@@ -20,12 +21,13 @@ pub struct Locator {
     /// It outlasts a term, so that the queries of an earlier term still count while they are being stopped.
     admission: Arc<Admission>,
     query_sequence: Arc<AtomicU64>,
+    counters: Arc<Counters>,
 }
 
 impl Locator {
     pub fn new(coordinator: Arc<Coordinator>, config: &ClusterConfig) -> Locator {
         let admission = Admission::new(memory::lendable_bytes(config.segment_memory.bytes()));
-        Locator { coordinator, admission, query_sequence: Arc::new(AtomicU64::new(1)) }
+        Locator { coordinator, admission, query_sequence: Arc::new(AtomicU64::new(1)), counters: Arc::default() }
     }
 
     /// This process's coordinator, whether or not it leads.
@@ -55,6 +57,7 @@ impl Locator {
                 leader,
                 admission: self.admission.clone(),
                 query_sequence: self.query_sequence.clone(),
+                counters: self.counters.clone(),
             }),
             _ => Err(SqlError::new(
                 SqlState::ADMIN_SHUTDOWN,

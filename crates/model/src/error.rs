@@ -24,6 +24,7 @@ impl SqlState {
     pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
     pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
     pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
+    pub const SEQUENCE_GENERATOR_LIMIT_EXCEEDED: Self = Self(*b"2200H");
     pub const SUBSTRING_ERROR: Self = Self(*b"22011");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
     pub const INVALID_PRECEDING_OR_FOLLOWING_SIZE: Self = Self(*b"22013");
@@ -45,6 +46,7 @@ impl SqlState {
     pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
     pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
+    pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
     pub const CHECK_VIOLATION: Self = Self(*b"23514");
     pub const ACTIVE_SQL_TRANSACTION: Self = Self(*b"25001");
     pub const READ_ONLY_SQL_TRANSACTION: Self = Self(*b"25006");
@@ -73,6 +75,8 @@ impl SqlState {
     pub const GROUPING_ERROR: Self = Self(*b"42803");
     pub const DATATYPE_MISMATCH: Self = Self(*b"42804");
     pub const WRONG_OBJECT_TYPE: Self = Self(*b"42809");
+    pub const INVALID_FOREIGN_KEY: Self = Self(*b"42830");
+    pub const GENERATED_ALWAYS: Self = Self(*b"428C9");
     pub const CANNOT_COERCE: Self = Self(*b"42846");
     pub const UNDEFINED_FUNCTION: Self = Self(*b"42883");
     pub const INVALID_NAME: Self = Self(*b"42602");
@@ -112,6 +116,11 @@ impl SqlState {
     /// Whether it is a data exception or a cardinality violation, which some rows raise and others do not.
     pub fn is_caused_by_data(&self) -> bool {
         self.0.starts_with(b"21") || self.0.starts_with(b"22")
+    }
+
+    /// The state whose code has these five characters.
+    pub fn with_code(code: &str) -> Option<Self> {
+        code.as_bytes().try_into().ok().map(Self)
     }
 
     pub fn as_str(&self) -> &str {

@@ -10,7 +10,7 @@ use crate::error::{Fields, Retry, SqlError, SqlState};
 use crate::ids::{QueryId, Site};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
-use crate::snapshot::{OwnWrites, SegmentStamp};
+use crate::snapshot::{OwnWrites, SegmentStamp, Since};
 use crate::types::{Registry, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
@@ -63,6 +63,8 @@ crate::formats! {
         2 => earlier: RoaringBitmap,
         #[since(V2)] 63 => is_mirrored: bool,
     }
+
+    enum Since { 0 => Statement(0 => statement: StatementNumber), 1 => Commit(0 => commit: CommitNumber) }
 
     enum Type {
         0 => Unknown,

@@ -35,6 +35,6 @@ pub use ids::*;
 pub use lock::LockMode;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
-pub use snapshot::{OwnWrites, SegmentStamp};
+pub use snapshot::{OwnWrites, SegmentStamp, Since};
 pub use types::{Layout, Registry, Type};
 pub use value::{Interval, Numeric, Value};

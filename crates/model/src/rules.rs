@@ -96,6 +96,8 @@ pub enum Rule {
     ProjectionAfterLimit,
     /// Has an UPDATE read and carry only the columns that it sets, and find the others when it stores the rows.
     PartialUpdate,
+    /// Checks a unique key only for the values that were written, and not at all if ON CONFLICT has seen to it.
+    IncrementalKeyCheck,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.

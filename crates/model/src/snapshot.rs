@@ -32,3 +32,13 @@ pub struct OwnWrites {
     /// Whether the mirror is to have the transaction's work before the present statement ends, if that writes here.
     pub is_mirrored: bool,
 }
+
+/// Narrows what a statement sees of a table to the rows that were stored after some point. It may see other rows of
+/// their files too, and those that a compaction has moved since.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Since {
+    /// The rows of the transaction's own statements, from this one on.
+    Statement(StatementNumber),
+    /// The rows that others have committed after this.
+    Commit(CommitNumber),
+}

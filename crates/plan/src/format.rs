@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Partitioning, TableColumn};
-use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId};
+use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError, StorageId};
 
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
@@ -137,7 +137,7 @@ model::formats! {
         19 => Recursive { 0 => cte: CteId, 1 => columns: Vec<Column>, 2 => distinct: bool },
         20 => Motion(0 => motion: Motion),
         21 => OnlyOn(0 => segment_id: SegmentId),
-        22 => Delete { 0 => table: TableRef, 1 => row_id: Column },
+        22 => Delete { 0 => table: TableRef, 1 => row_id: Column, #[since(V2)] 155 => if_repeated: Option<SqlError> },
         23 => Insert {
             0 => table: TableRef,
             1 => values: Vec<(ColumnNumber, Column)>,
@@ -154,6 +154,7 @@ model::formats! {
         2 => segments: u16,
         3 => is_replicated: bool,
         #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
+        #[since(V2)] 155 => since: Option<Since>,
     }
 
     struct Scan {

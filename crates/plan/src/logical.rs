@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Table, TableColumn};
-use model::{ColumnNumber, ObjectId, SqlError};
+use model::{ColumnNumber, ObjectId, Since, SqlError};
 
 use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
 
@@ -115,6 +115,8 @@ pub enum Logical {
         table: Arc<Table>,
         segment_id: Column,
         row_id: Column,
+        /// Raised by a row that the statement has deleted already. Without it, such a row is left out.
+        if_repeated: Option<SqlError>,
     },
     /// Stores `values`, one for each of the table's columns unless it `replaces` rows, and passes its input on.
     Insert {
@@ -144,6 +146,14 @@ pub struct Scan {
     /// The name that the query gave it.
     pub alias: String,
     pub columns: Vec<(Column, ScanColumn)>,
+    /// Present if it reads only the table's newest rows.
+    pub recent: Option<Recent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Recent {
+    pub since: Since,
+    pub estimated_rows: u64,
 }
 
 /// Reads a relation such as `pg_class`, whose rows the coordinator computes.
@@ -267,6 +277,12 @@ impl Logical {
     #[must_use]
     pub fn aggregate(self, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>) -> Logical {
         Logical::Aggregate { input: Box::new(self), keys, aggregates }
+    }
+
+    /// Has a definition computed first, for this plan's scans of it.
+    #[must_use]
+    pub fn after(self, cte: CteId, definition: Logical) -> Logical {
+        Logical::With { cte, definition: Box::new(definition), body: Box::new(self) }
     }
 
     /// Whether it calls a function that has an effect, and so must not be run twice.

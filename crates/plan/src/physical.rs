@@ -7,7 +7,7 @@
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Partitioning, TableColumn};
-use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
+use model::{ColumnNumber, MotionId, SegmentId, Since, Site, SqlError, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::{Checkpoint, CopyOptions, Grid, LoadFile, Window};
@@ -134,10 +134,12 @@ pub enum Operator {
     Checkpoint(Checkpoint),
     /// Runs its input to the end on every site, and outputs it only on this one: one copy of replicated rows.
     OnlyOn(SegmentId),
-    /// Runs on the segment that holds each row, and drops rows that this statement has already deleted.
+    /// Runs on the segment that holds each row, and drops rows that this statement has already deleted, or fails
+    /// on one if it has an error for that.
     Delete {
         table: TableRef,
         row_id: Column,
+        if_repeated: Option<SqlError>,
     },
     /// Runs on the segment where each row belongs, and passes its input on.
     Insert {
@@ -165,6 +167,8 @@ pub struct TableRef {
     pub is_replicated: bool,
     /// The columns on which new files must have Bloom filters.
     pub indexed: Vec<ColumnNumber>,
+    /// Present if only its newest rows are to be read.
+    pub since: Option<Since>,
 }
 
 impl TableRef {
@@ -176,6 +180,7 @@ impl TableRef {
             segments: u16::MAX,
             is_replicated: false,
             indexed: Vec::new(),
+            since: None,
         }
     }
 }

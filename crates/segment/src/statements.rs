@@ -12,7 +12,7 @@ use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
 use model::call::Address;
-use model::{Result, Rule, SegmentStamp, Site, SqlError, StorageId};
+use model::{Result, Rule, SegmentStamp, Since, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
@@ -122,6 +122,14 @@ impl SegmentTables {
 impl Tables for SegmentTables {
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
         charge_to_process(|| self.statement.files(storage))
+    }
+
+    fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>> {
+        charge_to_process(|| self.statement.files_since(storage, since))
+    }
+
+    fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>> {
+        charge_to_process(|| self.statement.deleted(storage))
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {

@@ -50,6 +50,9 @@ pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mu
     if !changes.contains(&CatalogChange::Drop(id)) {
         catalog.dependents(id).for_each(|dependent| drop_with_dependents(catalog, dependent.id(), changes));
         changes.push(CatalogChange::Drop(id));
+        for owned in catalog.get(id).map_or(&[][..], |relation| relation.owned_sequences()) {
+            drop_with_dependents(catalog, owned.sequence, changes);
+        }
     }
 }
 

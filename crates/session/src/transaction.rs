@@ -126,14 +126,23 @@ impl Transaction {
     }
 
     pub(crate) async fn view(&self) -> Result<ReadView> {
-        let is_fresh = self.snapshot.is_none();
+        self.view_at(self.snapshot.as_ref()).await
+    }
+
+    /// All that has been committed, whatever the isolation level, and the transaction's own work.
+    pub(crate) async fn latest_view(&self) -> Result<ReadView> {
+        self.view_at(None).await
+    }
+
+    async fn view_at(&self, fixed: Option<&Snapshot>) -> Result<ReadView> {
+        let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
-        let committed = match &self.snapshot {
+        let committed = match fixed {
             Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
-        let snapshot = self.snapshot.clone().unwrap_or(latest);
+        let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = committed.with(&self.work.catalog)?;
         let txn = self.writer.get().map(leader::Transaction::id);
@@ -240,7 +249,8 @@ impl Transaction {
             return Ok(());
         }
         let writer = self.writer.take().unwrap_or_else(|| self.leader.begin());
-        let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
+        let Work { statements, changed_rows, catalog, memory: _memory, unconfirmed: _ } =
+            Arc::unwrap_or_clone(self.work);
         let changes_catalog = !catalog.is_empty();
         writer
             .commit(Changes { writes: statements, storages: changed_rows.keys().flatten().copied().collect(), catalog })

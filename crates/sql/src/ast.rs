@@ -193,6 +193,8 @@ pub(crate) enum Body {
     Values(Vec<Vec<Expr>>),
     /// Applied from left to right. It is a list so that a long chain is not a deep tree.
     SetOperations(Box<Query>, Vec<SetOperation>),
+    /// Only as the whole of a WITH query.
+    Write(Box<Write>),
 }
 
 #[derive(PartialEq)]
@@ -314,7 +316,8 @@ pub(crate) enum JoinConstraint {
     Natural,
 }
 
-/// INSERT, UPDATE or DELETE.
+/// INSERT, UPDATE, DELETE or MERGE.
+#[derive(PartialEq)]
 pub(crate) struct Write {
     pub with: Option<With>,
     pub table: Name,
@@ -325,26 +328,83 @@ pub(crate) struct Write {
     pub returning: Option<Vec<Output>>,
 }
 
+#[derive(PartialEq)]
 pub(crate) enum WriteAction {
     /// No query means DEFAULT VALUES.
     Insert {
-        columns: Vec<String>,
+        columns: InsertColumns,
         rows: Option<Query>,
+        on_conflict: Option<OnConflict>,
     },
     Update {
         assignments: Vec<Assignment>,
         search: Search,
     },
     Delete(Search),
+    Merge(Merge),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct InsertColumns {
+    /// No names means all.
+    pub names: Vec<String>,
+    pub overriding: Option<Overriding>,
+}
+
+/// Which value of an identity column is set aside.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Overriding {
+    SystemValue,
+    UserValue,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct OnConflict {
+    pub arbiter: Arbiter,
+    /// The assignments and the condition of DO UPDATE. None means DO NOTHING.
+    pub update: Option<(Vec<Assignment>, Option<Expr>)>,
+}
+
+/// The keys whose conflicts are meant.
+#[derive(PartialEq)]
+pub(crate) enum Arbiter {
+    Any,
+    Columns(Vec<String>),
+    Constraint(String),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Merge {
+    pub source: FromItem,
+    pub on: Expr,
+    pub clauses: Vec<When>,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct When {
+    pub is_matched: bool,
+    pub condition: Option<Expr>,
+    pub action: MergeAction,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum MergeAction {
+    Nothing,
+    Delete,
+    Update(Vec<Assignment>),
+    /// No values means DEFAULT VALUES.
+    Insert(InsertColumns, Vec<Expr>),
 }
 
 /// Which rows an UPDATE or DELETE changes.
+#[derive(PartialEq)]
 pub(crate) struct Search {
     /// FROM or USING.
     pub others: Vec<FromItem>,
     pub condition: Option<Expr>,
 }
 
+#[derive(PartialEq)]
 pub(crate) enum Assignment {
     Column(String, Expr),
     Row(Vec<String>, Expr),

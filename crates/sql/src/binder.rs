@@ -15,8 +15,9 @@ use crate::deferred::Deferred;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level};
+use crate::sequence_functions::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
-use crate::{Environment, Statement};
+use crate::{Environment, Statement, Target, WriteVerb};
 
 /// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
 const MAX_JOINS: usize = 5000;
@@ -74,6 +75,12 @@ pub(crate) struct Binder<'a> {
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
+    /// The tables that the statement writes to.
+    pub targets: Vec<Target>,
+    /// Set until the statement's first WITH, or the place where that would be, has been reached.
+    pub may_write_in_with: bool,
+    pub has_writes_in_with: bool,
+    pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
@@ -111,6 +118,10 @@ impl<'a> Binder<'a> {
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
+            targets: Vec::new(),
+            may_write_in_with: false,
+            has_writes_in_with: false,
+            sequence_uses: SequenceUses::default(),
             recorder: None,
             declared_places: HashMap::new(),
             dropped_at_commit: None,
@@ -140,6 +151,7 @@ impl<'a> Binder<'a> {
         }
         if let Some(query) = statement.query() {
             check_depth(&query.root, 0)?;
+            self.sequence_uses.check_order(&query.root)?;
             if self.is_describing() {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }
@@ -167,8 +179,12 @@ impl<'a> Binder<'a> {
     fn command(&mut self, command: &Command) -> Result<Statement> {
         Ok(match command {
             Command::Query(query) => {
+                self.may_write_in_with = true;
                 let rows = self.query(query)?;
-                Statement::Query(self.finish(rows)?)
+                match self.targets.first() {
+                    Some(target) => self.finish_write(WriteVerb::Select, target.table.clone(), rows, true)?,
+                    None => Statement::Query(self.finish(rows)?),
+                }
             }
             Command::Write(write) => self.write(write)?,
             Command::Refused(error) => return Err(error.clone()),
@@ -220,9 +236,13 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
-            Command::CreateIndex { name, if_not_exists, table, columns } => {
-                self.create_index(name.as_deref(), *if_not_exists, table, columns)?
+            Command::CreateIndex { name, if_not_exists, table, columns, key } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?
             }
+            Command::CreateSequence { name, temporary, if_not_exists, clauses } => {
+                self.create_sequence(name, *temporary, *if_not_exists, clauses)?
+            }
+            Command::AlterSequence { name, if_exists, clauses } => self.alter_sequence(name, *if_exists, clauses)?,
             Command::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
@@ -230,7 +250,7 @@ impl<'a> Binder<'a> {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
             Command::Comment(subject, text) => self.comment(subject, text)?,
-            Command::Truncate(names) => self.truncate(names)?,
+            Command::Truncate { names, restarts_identity } => self.truncate(names, *restarts_identity)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
         })
@@ -258,6 +278,14 @@ impl<'a> Binder<'a> {
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
         self.locks.push((object, mode));
+    }
+
+    /// Has the statement begin with no stronger a lock than this on an object.
+    pub fn weaken_lock(&mut self, object: ObjectId, strongest: LockMode) {
+        self.locks
+            .iter_mut()
+            .filter(|(locked, _)| *locked == object)
+            .for_each(|(_, mode)| *mode = strongest.min(*mode));
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use model::catalog::{ObjectClass, Privileges};
+use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
 use model::{LockMode, SqlError, Type};
 
 use crate::{Statement, ast};
@@ -68,6 +68,18 @@ pub(crate) enum Command {
         if_not_exists: bool,
         table: Name,
         columns: Vec<String>,
+        key: Option<Key>,
+    },
+    CreateSequence {
+        name: Name,
+        temporary: bool,
+        if_not_exists: bool,
+        clauses: SequenceClauses,
+    },
+    AlterSequence {
+        name: Name,
+        if_exists: bool,
+        clauses: SequenceClauses,
     },
     Alter {
         kind: ObjectKind,
@@ -81,7 +93,10 @@ pub(crate) enum Command {
         if_exists: bool,
         cascade: bool,
     },
-    Truncate(Vec<Name>),
+    Truncate {
+        names: Vec<Name>,
+        restarts_identity: bool,
+    },
     Role(RoleCommand),
     Grant(GrantCommand),
     /// An empty text removes the comment.
@@ -92,6 +107,7 @@ pub(crate) enum Command {
 pub(crate) enum ObjectKind {
     Table,
     View,
+    Sequence,
     Schema,
 }
 
@@ -100,6 +116,7 @@ impl ObjectKind {
         match self {
             ObjectKind::Table => "table",
             ObjectKind::View => "view",
+            ObjectKind::Sequence => "sequence",
             ObjectKind::Schema => "schema",
         }
     }
@@ -164,8 +181,17 @@ pub(crate) enum TableContent {
 
 pub(crate) enum TableElement {
     Column(ColumnDefinition),
-    Check(CheckDefinition),
-    Like { table: Name, defaults: bool, constraints: bool },
+    Constraint(ConstraintDefinition),
+    Like(Name, Including),
+}
+
+/// What LIKE copies besides the columns.
+#[derive(Clone, Copy)]
+pub(crate) struct Including {
+    pub defaults: bool,
+    pub constraints: bool,
+    pub identity: bool,
+    pub indexes: bool,
 }
 
 pub(crate) struct ColumnDefinition {
@@ -174,12 +200,53 @@ pub(crate) struct ColumnDefinition {
     pub second_digits: Option<u8>,
     pub not_null: bool,
     pub default: Option<ast::Expr>,
-    pub checks: Vec<CheckDefinition>,
+    pub sequence: Option<ColumnSequence>,
+    pub constraints: Vec<ConstraintDefinition>,
 }
 
-pub(crate) struct CheckDefinition {
+/// The sequence of a `serial` or an identity column.
+#[derive(Default)]
+pub(crate) struct ColumnSequence {
+    pub identity: Option<Identity>,
+    pub clauses: SequenceClauses,
+}
+
+/// What was written of a sequence's options. An inner `None` is NO MINVALUE, NO MAXVALUE or a bare RESTART.
+#[derive(Default, PartialEq)]
+pub(crate) struct SequenceClauses {
+    pub ty: Option<Type>,
+    pub increment: Option<i64>,
+    pub min: Option<Option<i64>>,
+    pub max: Option<Option<i64>>,
+    pub start: Option<i64>,
+    pub restart: Option<Option<i64>>,
+    pub cache: Option<i64>,
+    pub cycles: Option<bool>,
+    /// A table's name and then a column's, or the word `none`.
+    pub owned_by: Option<Name>,
+    /// SEQUENCE NAME, of an identity column.
+    pub name: Option<Name>,
+}
+
+pub(crate) struct ConstraintDefinition {
     pub name: Option<String>,
-    pub condition: ast::Expr,
+    pub rule: ConstraintRule,
+}
+
+pub(crate) enum ConstraintRule {
+    Check {
+        condition: ast::Expr,
+        is_unvalidated: bool,
+    },
+    Key(Vec<String>, Key),
+    KeyUsingIndex(String, Key),
+    /// No referenced columns means those of the primary key.
+    Foreign {
+        columns: Vec<String>,
+        table: Name,
+        referenced: Vec<String>,
+        options: ForeignKeyOptions,
+    },
 }
 
 pub(crate) enum DistributedBy {
@@ -218,6 +285,30 @@ pub(crate) enum Alteration {
         default: Option<ast::Expr>,
     },
     DropNotNull(String),
+    SetNotNull(String),
+    SetType {
+        column: String,
+        ty: Type,
+        second_digits: Option<u8>,
+        using: Option<ast::Expr>,
+    },
+    AddIdentity(String, ColumnSequence),
+    SetIdentity(String, ColumnSequence),
+    DropIdentity {
+        column: String,
+        if_exists: bool,
+    },
+    AddConstraint(ConstraintDefinition),
+    ValidateConstraint(String),
+    RenameConstraint {
+        old: String,
+        new: String,
+    },
+    /// With no distribution, the table keeps the one that it has.
+    Redistribute {
+        distribution: Option<DistributedBy>,
+        reorganize: bool,
+    },
     DropConstraint {
         name: String,
         if_exists: bool,
@@ -315,7 +406,9 @@ pub(crate) struct Grant {
 
 pub(crate) enum Granted {
     Relations(Vec<Name>),
-    AllRelationsIn(Vec<String>),
+    Sequences(Vec<Name>),
+    /// Every table and view, or every sequence, of these schemas.
+    AllIn(ObjectClass, Vec<String>),
     Schemas(Vec<String>),
     Database(String),
 }

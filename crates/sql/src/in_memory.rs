@@ -30,6 +30,7 @@ impl InMemory {
             let changes = match bind(&parsed, self, Parameters::Values(&[]))?.statement {
                 Statement::Define { changes, .. } => changes,
                 Statement::Write(write) => write.changes,
+                Statement::Reshape(reshape) => reshape.changes,
                 _ => Vec::new(),
             };
             self.catalog = self.catalog.with(&changes)?;

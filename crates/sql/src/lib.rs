@@ -12,8 +12,10 @@
 //! Invariant: whatever is accepted means what it means in PostgreSQL 15. Syntax that is parsed and not implemented
 //! gives 0A000, which is why syntax trees are taken apart without `..` wherever a field could change an answer.
 
+mod assertion;
 mod ast;
 mod binder;
+mod branches;
 mod column_names;
 mod command;
 mod copy;
@@ -22,6 +24,8 @@ mod define;
 mod environment;
 mod in_memory;
 mod keywords;
+mod merge;
+mod on_conflict;
 mod query;
 mod recorder;
 mod refusal;
@@ -29,6 +33,7 @@ mod relation;
 mod rights;
 mod scalar;
 mod scope;
+mod sequence_functions;
 mod set_functions;
 mod statement;
 mod stored;
@@ -36,10 +41,11 @@ mod syntax;
 mod type_name;
 mod write;
 
+pub use assertion::Assertion;
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
-pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
+pub use statement::{Fetch, Isolation, Reshape, Statement, Target, TransactionMode, Write, WriteVerb};
 pub use stored::{Printer, ROW_ARRAY_OFFSET, Reader};
 pub use syntax::{parse, parse_type, without_passwords};

@@ -85,7 +85,7 @@ impl Binder<'_> {
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
         match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
             Relation::Table(table) => Ok(table),
-            Relation::View(view) => Err(wrong_kind(&view.name, "table")),
+            other => Err(wrong_kind(other.name(), "table")),
         }
     }
 
@@ -142,6 +142,7 @@ impl Binder<'_> {
                 let (scan, source) = self.scan(table, alias);
                 (Logical::Scan(scan), source)
             }
+            Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 let (plan, fields) = self.expand_view(view)?;
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
@@ -168,7 +169,10 @@ impl Binder<'_> {
         columns.push((segment_id, ScanColumn::SegmentId));
         let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
-        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, ..Source::default() })
+        (
+            Scan { table: table.clone(), alias, columns, recent: None },
+            Source { name, fields, hidden, ..Source::default() },
+        )
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

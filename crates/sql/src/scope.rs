@@ -49,6 +49,8 @@ pub(crate) enum Clause {
     Offset,
     Values,
     Set,
+    When,
+    Transform,
     Returning,
     Check,
     Default,
@@ -73,6 +75,8 @@ impl Clause {
             Clause::Offset => "OFFSET",
             Clause::Values => "VALUES",
             Clause::Set => "UPDATE",
+            Clause::When => "WHEN",
+            Clause::Transform => "transform expressions",
             Clause::Returning => "RETURNING",
             Clause::Check => "check constraints",
             Clause::Default => "DEFAULT expressions",
@@ -129,6 +133,8 @@ pub(crate) enum NotYet {
     InItsOwnSeed,
     /// Under RECURSIVE it hides any table of its name, from the start of its list.
     DefinedLater,
+    /// It is a write without RETURNING.
+    ReturnsNothing,
 }
 
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is

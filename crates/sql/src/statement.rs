@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
-use model::{Type, Value};
+use model::{ObjectId, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
 
-use crate::Parsed;
+use crate::{Assertion, Parsed};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -22,6 +22,7 @@ pub enum Statement {
         tag: &'static str,
         changes: Vec<CatalogChange>,
     },
+    Reshape(Reshape),
     Explain {
         statement: Box<Statement>,
         analyze: bool,
@@ -102,6 +103,35 @@ pub struct Write {
     /// Outputs the RETURNING list; without one, a single `Int8` that counts the rows.
     pub query: Query,
     pub returning: bool,
+    /// Every table that it writes to. There may be several, if it has writes inside WITH.
+    pub targets: Vec<Target>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub table: Arc<Table>,
+    /// The enforced keys that the new rows may break.
+    pub keys: Vec<ObjectId>,
+    /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.
+    pub arbiters: Vec<ObjectId>,
+}
+
+/// A change to a table's definition for which its rows must be checked or stored anew.
+///
+/// Its locks let others go on adding rows. The session shuts them out only at the end, to deal with what they added.
+#[derive(Clone, Debug)]
+pub struct Reshape {
+    pub tag: &'static str,
+    pub changes: Vec<CatalogChange>,
+    /// As the changes leave it.
+    pub table: Arc<Table>,
+    /// Reads the old storage, inserts into the new and counts the rows.
+    pub copy: Option<Query>,
+    /// Whether the copy must spread the rows, even if they could stay where they are.
+    pub reorganizes: bool,
+    pub assertions: Vec<Assertion>,
+    /// The enforced keys that the rows are not known to keep.
+    pub keys: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +139,9 @@ pub enum WriteVerb {
     Insert,
     Update,
     Delete,
+    Merge,
+    /// A query with writes inside WITH.
+    Select,
     CreateTableAs,
     CopyIn(Box<CopyIn>),
 }

@@ -9,8 +9,8 @@ use crate::refusal::refuse;
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
 /// PostgreSQL's types that Ledgerline lacks.
-const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range int8range jsonb line lseg macaddr \
-    money numrange path point polygon serial serial2 serial4 serial8 smallserial timetz tsquery tsrange tstzrange \
+const MISSING: &str = "bit box cidr circle daterange inet int4range int8range jsonb line lseg macaddr \
+    money numrange path point polygon timetz tsquery tsrange tstzrange \
     tsvector varbit xml";
 
 /// A type as it was named.

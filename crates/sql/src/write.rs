@@ -1,49 +1,114 @@
 //! INSERT, UPDATE and DELETE.
 //!
 //! Stored rows never change. An UPDATE deletes each row and inserts its successor, so it reads every column, and a
-//! new distribution key needs nothing special. All rows reach a table through [`Binder::store`], which enforces its
-//! constraints.
+//! new distribution key needs nothing special. All rows reach a table through `checked_insert`, which enforces NOT
+//! NULL and CHECK. Keys are checked by the session once the rows are stored, for which each [`Target`] lists them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use expr::{Aggregate, Coercion, Column, Expr};
+use expr::{Aggregate, Coercion, Column, Expr, SortKey};
 use itertools::Itertools;
-use model::catalog::{Distribution, Privileges, Relation, Table, TableColumn};
-use model::{LockMode, Result, SqlError, SqlState, Type};
+use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableColumn};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 
 use crate::binder::Binder;
+use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
 use crate::query::Rows;
 use crate::relation::no_such_relation;
 use crate::scalar::{coerce_or, is_null, not, round_time};
-use crate::scope::{Clause, Field, Level, Source};
+use crate::scope::{Clause, Field, Level, Source, columns_of};
+use crate::set_functions::natural_order;
+use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
-use crate::{Statement, Write, WriteVerb};
+use crate::{Statement, Target, Write, WriteVerb};
 
-/// The rows that an UPDATE or DELETE has found.
-struct Found {
-    plan: Logical,
-    segment_id: Column,
-    row_id: Column,
+/// The columns that say where a stored row is.
+#[derive(Clone, Copy)]
+pub(crate) struct RowAddress {
+    pub segment_id: Column,
+    pub row_id: Column,
 }
 
-impl Found {
-    fn delete(self, table: &Arc<Table>) -> Logical {
-        Logical::Delete {
-            input: Box::new(self.plan),
-            table: table.clone(),
-            segment_id: self.segment_id,
-            row_id: self.row_id,
+/// The rows that an UPDATE or DELETE has found.
+pub(crate) struct Found {
+    pub plan: Logical,
+    pub address: RowAddress,
+    /// The error for a row that is found twice, if that is one.
+    pub if_repeated: Option<SqlError>,
+}
+
+/// The rows of an INSERT.
+pub(crate) struct NewRows {
+    pub plan: Logical,
+    /// One for each of the table's columns.
+    pub values: Vec<Column>,
+    /// The order in which PostgreSQL would take them, if that is known and matters. Each key is a column.
+    pub order: Vec<SortKey>,
+}
+
+impl RowAddress {
+    pub fn in_branch(self, branch: &Branch) -> RowAddress {
+        RowAddress { segment_id: branch.column(self.segment_id), row_id: branch.column(self.row_id) }
+    }
+
+    /// Each segment finds the rows in its own copy of a replicated table, so by its id each would change different ones.
+    pub fn check_same_in_every_copy(self, table: &Table, search: &Logical) -> Result<()> {
+        if table.distribution == Distribution::Replicated && reads(search, self.segment_id) {
+            return Err(SqlError::unsupported("choosing the rows to change in a replicated table by gp_segment_id"));
         }
+        Ok(())
     }
 }
 
 /// Whether any expression of the plan, or of a subquery in it, uses the column.
 fn reads(plan: &Logical, column: Column) -> bool {
+    let is_computed_from = |expr: &&Expr| expr.columns().contains(&column.id);
     let mut is_read = false;
-    plan.visit(&mut |node| is_read |= node.exprs().iter().any(|expr| expr.columns().contains(&column.id)));
+    plan.visit(&mut |node| {
+        is_read |= match node {
+            Logical::Project { exprs, .. } => {
+                exprs.iter().any(|(made, expr)| *made != column && is_computed_from(&expr))
+            }
+            _ => node.exprs().iter().any(is_computed_from),
+        }
+    });
     is_read
+}
+
+fn is_always_generated(table: &Table, position: usize) -> bool {
+    matches!(table.identity(table.columns[position].number), Some((_, Identity::Always)))
+}
+
+fn generated_always(message: String, column: &TableColumn) -> SqlError {
+    SqlError::new(SqlState::GENERATED_ALWAYS, message)
+        .detail(format!("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
+}
+
+/// The positions of the columns that an INSERT of rows this wide fills.
+fn inserted_positions(table: &Table, columns: &ast::InsertColumns, width: usize) -> Result<Vec<usize>> {
+    let mut positions = column_positions(table, &columns.names)?;
+    if width > positions.len() {
+        return Err(syntax_error("INSERT has more expressions than target columns"));
+    }
+    if width < columns.names.len() {
+        return Err(syntax_error("INSERT has more target columns than expressions"));
+    }
+    positions.truncate(width);
+    Ok(positions)
+}
+
+/// Whether a value that an INSERT gives for a column is stored. If not, the column gets its default.
+fn takes_value(table: &Table, position: usize, overriding: Option<Overriding>) -> Result<bool> {
+    let column = &table.columns[position];
+    if overriding.is_none() && is_always_generated(table, position) {
+        let message = format!("cannot insert a non-DEFAULT value into column \"{}\"", column.name);
+        return Err(generated_always(message, column).hint("Use OVERRIDING SYSTEM VALUE to override."));
+    }
+    Ok(overriding != Some(Overriding::UserValue) || table.identity(column.number).is_none())
 }
 
 pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
@@ -63,11 +128,31 @@ pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
 
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
+        self.may_write_in_with = true;
+        let (table, rows) = self.written_rows(write)?;
+        let verb = match write.action {
+            ast::WriteAction::Insert { .. } => WriteVerb::Insert,
+            ast::WriteAction::Update { .. } => WriteVerb::Update,
+            ast::WriteAction::Delete(_) => WriteVerb::Delete,
+            ast::WriteAction::Merge(_) => WriteVerb::Merge,
+        };
+        self.finish_write(verb, table, rows, write.returning.is_some())
+    }
+
+    pub fn write_in_with(&mut self, write: &ast::Write) -> Result<Rows> {
+        version::require(FormatVersion::V2, "a write inside WITH")?;
+        self.has_writes_in_with = true;
+        Ok(self.nested(|binder| binder.written_rows(write))?.1)
+    }
+
+    /// Outputs the RETURNING list, or else the number of rows.
+    fn written_rows(&mut self, write: &ast::Write) -> Result<(Arc<Table>, Rows)> {
         let ast::Write { with, table: name, alias, action, returning, assigned_field } = write;
         self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
-        let Relation::Table(table) = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? else {
-            return Err(SqlError::unsupported("writing to a view"));
+        let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
+            Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
+            _ => self.table(name)?,
         };
         if let Some((column, field)) = assigned_field {
             let ty = table.columns[column_position(&table, column)?].ty;
@@ -76,33 +161,65 @@ impl Binder<'_> {
             );
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let (verb, mode, privilege) = match action {
-            ast::WriteAction::Insert { .. } => (WriteVerb::Insert, LockMode::Append, Privileges::INSERT),
-            ast::WriteAction::Update { .. } => (WriteVerb::Update, LockMode::Modify, Privileges::UPDATE),
-            ast::WriteAction::Delete(_) => (WriteVerb::Delete, LockMode::Modify, Privileges::DELETE),
-        };
-        self.lock(table.id, mode);
-        self.require_on_rows(table.id, privilege);
+        let is_insert = matches!(action, ast::WriteAction::Insert { .. });
+        self.lock(table.id, if is_insert { LockMode::Append } else { LockMode::Modify });
+        self.require_rights_for(&table, action);
+        let is_for_client = self.may_write_in_with;
         let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
+                let mut order = Vec::new();
                 let plan = match action {
-                    ast::WriteAction::Insert { columns, rows } => {
-                        binder.insert(&table, alias, columns, rows.as_ref())?
+                    ast::WriteAction::Insert { columns, rows, on_conflict } => {
+                        let is_ordered = is_for_client && returning.is_some();
+                        let rows =
+                            binder.new_rows(&table, columns, rows.as_ref(), is_ordered || on_conflict.is_some())?;
+                        let rows = match on_conflict {
+                            Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
+                            None => binder.store_rows(rows, &table)?,
+                        };
+                        binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
+                        order.extend(rows.order.into_iter().filter(|_| is_ordered));
+                        rows.plan
                     }
                     ast::WriteAction::Update { assignments, search } => {
                         binder.update(&table, alias, assignments, search)?
                     }
-                    ast::WriteAction::Delete(search) => binder.find_rows(&table, alias, search)?.delete(&table),
+                    ast::WriteAction::Delete(search) => {
+                        let found = binder.find_rows(&table, alias, search)?;
+                        binder.delete_rows(found, &table)
+                    }
+                    ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
                 let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
                 let outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
                 binder.require_select_if_target_is_read(&table);
-                Ok(Rows { plan, outputs })
+                if order.is_empty() {
+                    return Ok(Rows { plan, outputs });
+                }
+                // Clients such as Django pair the rows that come back with those that they sent, by position.
+                let input = Box::new(binder.attach(plan, outputs.iter().map(|(_, output)| output))?);
+                Ok(Rows { plan: Logical::Sort { input, keys: order }, outputs })
             })
         })?;
-        self.finish_write(verb, table, rows, returning.is_some())
+        Ok((table, rows))
+    }
+
+    fn require_rights_for(&mut self, table: &Table, action: &ast::WriteAction) {
+        let of_clause = |when: &ast::When| match when.action {
+            MergeAction::Nothing => Privileges::SELECT,
+            MergeAction::Delete => Privileges::DELETE,
+            MergeAction::Update(_) => Privileges::UPDATE,
+            MergeAction::Insert(..) => Privileges::INSERT,
+        };
+        let needed = match action {
+            ast::WriteAction::Insert { .. } => Privileges::INSERT,
+            ast::WriteAction::Update { .. } => Privileges::UPDATE,
+            ast::WriteAction::Delete(_) => Privileges::DELETE,
+            ast::WriteAction::Merge(merge) => merge.clauses.iter().map(of_clause).collect(),
+        };
+        needed.iter().for_each(|privilege| self.require_on_rows(table.id, privilege));
     }
 
     pub fn count_rows(&mut self, plan: Logical) -> Rows {
@@ -119,57 +236,125 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let query = self.finish(rows)?;
         let changes = std::mem::take(&mut self.changes);
-        Ok(Statement::Write(Write { verb, table, changes, query, returning }))
+        let mut targets = std::mem::take(&mut self.targets);
+        // No part of a statement sees the rows that another part writes.
+        targets.iter_mut().filter(|_| self.has_writes_in_with).for_each(|target| target.arbiters.clear());
+        Ok(Statement::Write(Write { verb, table, changes, query, returning, targets }))
     }
 
-    fn insert(
+    /// Notes that the statement writes to a table.
+    pub fn target_of(&mut self, table: &Arc<Table>) -> &mut Target {
+        let position = self.targets.iter().position(|target| target.table.id == table.id).unwrap_or_else(|| {
+            self.targets.push(Target { table: table.clone(), keys: Vec::new(), arbiters: Vec::new() });
+            self.targets.len() - 1
+        });
+        &mut self.targets[position]
+    }
+
+    /// Notes that the statement stores new values in some of a table's columns.
+    fn note_new_values(&mut self, table: &Arc<Table>, is_new: impl Fn(&ColumnNumber) -> bool) {
+        let keys = &mut self.target_of(table).keys;
+        for key in table.enforced_keys().filter(|key| key.columns.iter().any(&is_new)) {
+            keys.extend((!keys.contains(&key.id)).then_some(key.id));
+        }
+    }
+
+    fn new_rows(
         &mut self,
         table: &Arc<Table>,
-        alias: Option<&ast::Alias>,
-        names: &[String],
+        columns: &ast::InsertColumns,
         rows: Option<&ast::Query>,
-    ) -> Result<Logical> {
-        let positions = column_positions(table, names)?;
-        let check_width = |width: usize| match width {
-            _ if width > positions.len() => Err(syntax_error("INSERT has more expressions than target columns")),
-            _ if width < names.len() => Err(syntax_error("INSERT has more target columns than expressions")),
-            _ => Ok(()),
-        };
+        needs_order: bool,
+    ) -> Result<NewRows> {
+        column_positions(table, &columns.names)?;
+        let mut order = Vec::new();
         let (plan, given) = match rows {
             None => (Logical::unit(), Vec::new()),
             Some(ast::Query { with: None, body: ast::Body::Values(values), ordering }) if ordering.is_empty() => {
-                check_width(values[0].len())?;
-                let rows =
-                    self.value_rows(values, |binder, n, value| binder.assigned(value, &table.columns[positions[n]]))?;
-                let stored = positions.iter().take(rows[0].len()).map(|position| &table.columns[*position]);
-                let columns: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
-                (self.plan_values(columns.clone(), rows)?, columns.into_iter().map(Expr::Column).collect())
+                let positions = inserted_positions(table, columns, values[0].len())?;
+                let mut rows = self.value_rows(values, |binder, n, value| {
+                    binder.inserted_value(table, positions[n], columns.overriding, value)
+                })?;
+                let stored = positions.iter().map(|position| &table.columns[*position]);
+                let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
+                let given = positions.into_iter().zip(made.iter().map(|column| Expr::Column(*column))).collect();
+                if needs_order && rows.len() > 1 {
+                    let ordinal = self.columns.add("ordinal", Type::Int8);
+                    made.push(ordinal);
+                    rows.iter_mut().zip(0..).for_each(|(row, number)| row.push(Expr::bigint(number)));
+                    order.push(SortKey { expr: ordinal.into(), descending: false, nulls_first: false });
+                }
+                (self.plan_values(made, rows)?, given)
             }
             Some(query) => {
-                let Rows { plan, outputs } = self.query(query)?;
-                check_width(outputs.len())?;
-                let assigned = outputs
-                    .into_iter()
-                    .zip(&positions)
-                    .map(|((_, value), n)| assign(value, &table.columns[*n], "expression"));
-                (plan, assigned.try_collect()?)
+                let Rows { mut plan, outputs } = self.query(query)?;
+                let mut given = Vec::new();
+                for (position, (_, value)) in
+                    inserted_positions(table, columns, outputs.len())?.into_iter().zip(outputs)
+                {
+                    let value = assign(value, &table.columns[position], "expression")?;
+                    given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
+                }
+                if needs_order {
+                    order = natural_order(&mut plan);
+                }
+                (plan, given)
             }
         };
-        let (plan, mut row) = self.store_with_defaults(plan, table, positions.into_iter().zip(given).collect())?;
-        if let Some(alias) = alias {
-            row.name = vec![alias.name.clone()];
-        }
-        self.level().sources = vec![row];
-        Ok(plan)
+        let row = table.columns.iter().map(|column| column.name.as_str()).zip(self.with_defaults(table, given)?);
+        let (plan, mut values) =
+            self.project(plan, row.chain(order.iter().map(|key| ("ordinal", key.expr.clone()))))?;
+        let ordinals = values.split_off(table.columns.len());
+        order.iter_mut().zip(ordinals).for_each(|(key, ordinal)| key.expr = ordinal.into());
+        Ok(NewRows { plan, values, order })
+    }
+
+    /// The positions that one row of VALUES fills, with its values.
+    pub fn inserted_row(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        values: &[ast::Expr],
+    ) -> Result<Vec<(usize, Expr)>> {
+        let positions = inserted_positions(table, columns, values.len())?;
+        let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
+        positions.into_iter().zip(values).map(bind).collect()
+    }
+
+    fn inserted_value(
+        &mut self,
+        table: &Table,
+        position: usize,
+        overriding: Option<Overriding>,
+        value: &ast::Expr,
+    ) -> Result<Expr> {
+        let is_taken = *value != ast::Expr::Default && takes_value(table, position, overriding)?;
+        self.assigned(if is_taken { value } else { &ast::Expr::Default }, table, &table.columns[position])
     }
 
     /// A value for a column, which may be the word DEFAULT.
-    fn assigned(&mut self, value: &ast::Expr, column: &TableColumn) -> Result<Expr> {
+    fn assigned(&mut self, value: &ast::Expr, table: &Table, column: &TableColumn) -> Result<Expr> {
         if *value == ast::Expr::Default {
-            self.default_of(column)
+            self.default_in(table, column)
         } else {
             assign(self.scalar(value)?, column, "expression")
         }
+    }
+
+    /// A column's default, or its next identity.
+    pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
+        match table.identity(column.number) {
+            Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
+            None => self.default_of(column),
+        }
+    }
+
+    /// A value for each column, given those at some positions.
+    pub fn with_defaults(&mut self, table: &Table, given: Vec<(usize, Expr)>) -> Result<Vec<Expr>> {
+        let mut values = vec![None; table.columns.len()];
+        given.into_iter().for_each(|(position, value)| values[position] = Some(value));
+        let complete = |(column, value): (_, Option<_>)| value.map_or_else(|| self.default_in(table, column), Ok);
+        table.columns.iter().zip(values).map(complete).collect()
     }
 
     /// Stores rows that have values for the columns at some positions.
@@ -179,21 +364,32 @@ impl Binder<'_> {
         table: &Arc<Table>,
         given: Vec<(usize, Expr)>,
     ) -> Result<(Logical, Source)> {
-        let mut values = vec![None; table.columns.len()];
-        given.into_iter().for_each(|(position, value)| values[position] = Some(value));
-        let mut named = Vec::new();
-        for (column, value) in table.columns.iter().zip(values) {
-            named.push((column.name.as_str(), value.map_or_else(|| self.default_of(column), Ok)?));
-        }
-        let (plan, values) = self.project(plan, named)?;
+        let row = table.columns.iter().map(|column| column.name.as_str()).zip(self.with_defaults(table, given)?);
+        let (plan, values) = self.project(plan, row)?;
         self.store(plan, table, values)
     }
 
-    fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
+    pub fn store_rows(&mut self, rows: NewRows, table: &Arc<Table>) -> Result<NewRows> {
+        Ok(NewRows { plan: self.store(rows.plan, table, rows.values.clone())?.0, ..rows })
+    }
+
+    pub fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
+        self.note_new_values(table, |_| true);
+        self.checked_insert(plan, table, values)
+    }
+
+    fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
+        let checks = self.row_checks(table, &values)?;
+        let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
+        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
+    }
+
+    /// NOT NULL and CHECK, for a row with these values.
+    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
         let relation = &table.name.name;
         let mut checks = Vec::new();
-        for (stored, value) in table.columns.iter().zip(&values).filter(|(stored, _)| stored.not_null) {
+        for (stored, value) in table.columns.iter().zip(values).filter(|(stored, _)| stored.not_null) {
             let message = format!(
                 "null value in column \"{}\" of relation \"{relation}\" violates not-null constraint",
                 stored.name
@@ -205,28 +401,39 @@ impl Binder<'_> {
         }
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
-            let violated = not(self.check_condition(table, &check.condition, row.clone())?);
+            let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
         }
-        let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
-        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
+        Ok(checks)
+    }
+
+    pub fn scan_to_change(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+    ) -> Result<(Logical, Source, RowAddress)> {
+        let (mut scan, source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
+        let address =
+            RowAddress { segment_id: source.hidden[0].column, row_id: self.columns.add("row_id", Type::Int8) };
+        scan.columns.push((address.row_id, ScanColumn::RowId));
+        Ok((Logical::Scan(scan), source.aliased(alias)?, address))
     }
 
     /// Leaves the table as the level's first source, and the other FROM items after it.
     fn find_rows(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, search: &ast::Search) -> Result<Found> {
-        let (mut scan, source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
-        let segment_id = source.hidden[0].column;
-        let row_id = self.columns.add("row_id", Type::Int8);
-        scan.columns.push((row_id, ScanColumn::RowId));
-        self.level().sources.push(source.aliased(alias)?);
-        let plan = self.cross_join_items(Some(Logical::Scan(scan)), &search.others)?;
+        let (scan, source, address) = self.scan_to_change(table, alias)?;
+        self.level().sources.push(source);
+        let plan = self.cross_join_items(Some(scan), &search.others)?;
         let plan = self.where_clause(plan, search.condition.as_ref())?;
-        if table.distribution == Distribution::Replicated && reads(&plan, segment_id) {
-            // Each segment finds the rows in its own copy, so each would change different ones.
-            return Err(SqlError::unsupported("choosing the rows to change in a replicated table by gp_segment_id"));
-        }
+        address.check_same_in_every_copy(table, &plan)?;
         self.require_select_if_target_is_read(table);
-        Ok(Found { plan, segment_id, row_id })
+        Ok(Found { plan, address, if_repeated: None })
+    }
+
+    pub fn delete_rows(&mut self, found: Found, table: &Arc<Table>) -> Logical {
+        let Found { plan, address: RowAddress { segment_id, row_id }, if_repeated } = found;
+        let table = self.target_of(table).table.clone();
+        Logical::Delete { input: Box::new(plan), table, segment_id, row_id, if_repeated }
     }
 
     fn update(
@@ -236,25 +443,54 @@ impl Binder<'_> {
         assignments: &[ast::Assignment],
         search: &ast::Search,
     ) -> Result<Logical> {
-        let mut found = self.find_rows(table, alias, search)?;
-        let mut values: Vec<_> = self.level().sources[0].fields.iter().map(|field| field.column).collect();
-        let mut computed = Vec::new();
-        for assignment in assignments {
-            for (position, value) in self.in_clause(Clause::Set, |binder| binder.assignment(table, assignment))? {
-                let column = &table.columns[position];
-                if computed.iter().any(|(new, _)| *new == values[position]) {
-                    return Err(syntax_error(format!("multiple assignments to same column \"{}\"", column.name)));
-                }
-                values[position] = self.columns.add(&column.name, column.ty);
-                computed.push((values[position], value));
-            }
-        }
-        self.require_select_if_target_is_read(table);
-        found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
-        let (plan, row) = self.store(found.delete(table).extend(computed), table, values)?;
+        let found = self.find_rows(table, alias, search)?;
+        let old = columns_of(&self.level().sources[0].fields);
+        let assigned = self.assignments(table, assignments)?;
+        let (plan, row) = self.replace_rows(found, table, old, assigned)?;
         let target = &mut self.level().sources[0];
         (target.fields, target.hidden) = (row.fields, Vec::new());
         Ok(plan)
+    }
+
+    /// Deletes the rows, whose columns are `values`, and stores them again with other values at some positions.
+    pub fn replace_rows(
+        &mut self,
+        mut found: Found,
+        table: &Arc<Table>,
+        mut values: Vec<Column>,
+        assigned: BTreeMap<usize, Expr>,
+    ) -> Result<(Logical, Source)> {
+        self.note_new_values(table, |number| {
+            assigned.keys().any(|position| table.columns[*position].number == *number)
+        });
+        let mut computed = Vec::new();
+        for (position, value) in assigned {
+            let column = &table.columns[position];
+            values[position] = self.columns.add(&column.name, column.ty);
+            computed.push((values[position], value));
+        }
+        found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
+        let deleted = self.delete_rows(found, table);
+        self.checked_insert(deleted.extend(computed), table, values)
+    }
+
+    /// The values of a SET list, by the positions of their columns. The table is the level's first source.
+    pub fn assignments(&mut self, table: &Table, assignments: &[ast::Assignment]) -> Result<BTreeMap<usize, Expr>> {
+        let mut assigned = BTreeMap::new();
+        for assignment in assignments {
+            for (position, value) in self.in_clause(Clause::Set, |binder| binder.assignment(table, assignment))? {
+                let column = &table.columns[position];
+                if is_always_generated(table, position) && value != self.default_in(table, column)? {
+                    let message = format!("column \"{}\" can only be updated to DEFAULT", column.name);
+                    return Err(generated_always(message, column));
+                }
+                if assigned.insert(position, value).is_some() {
+                    return Err(syntax_error(format!("multiple assignments to same column \"{}\"", column.name)));
+                }
+            }
+        }
+        self.require_select_if_target_is_read(table);
+        Ok(assigned)
     }
 
     /// The positions that one item of SET assigns to, with their values.
@@ -280,7 +516,7 @@ impl Binder<'_> {
             }
             Some(fields) if fields.len() != positions.len() => return mismatch(),
             Some(fields) => {
-                fields.iter().zip(columns).map(|(field, column)| self.assigned(field, column)).try_collect()?
+                fields.iter().zip(columns).map(|(field, column)| self.assigned(field, table, column)).try_collect()?
             }
             None => match self.row(value)? {
                 row if row.len() != positions.len() => return mismatch(),

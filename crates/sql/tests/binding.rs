@@ -106,15 +106,14 @@ fn what_changes_no_answer_is_accepted() {
 #[test]
 fn what_would_be_ignored_is_refused() {
     for sql in [
-        "CREATE TABLE t (a int UNIQUE)",
-        "CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES load)",
-        "CREATE TABLE t (a serial)",
+        "CREATE TABLE t (a int, EXCLUDE (a WITH =))",
+        "CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)",
+        "CREATE UNIQUE INDEX ON load (id) WHERE id > 0",
         "CREATE TABLE t (a text COLLATE \"en_US\")",
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
-        "INSERT INTO load VALUES (1) ON CONFLICT DO NOTHING",
         "SELECT * FROM load FOR UPDATE",
         "SELECT * FROM load TABLESAMPLE system (1)",
-        "WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone",
+        "SELECT * FROM (WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone) t",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "COPY load TO '/etc/passwd'",
     ] {

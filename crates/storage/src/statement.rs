@@ -3,13 +3,13 @@
 //! It sees its snapshot and exactly the earlier statements that its stamp names. Its own writes stay inside it until
 //! it finishes, so one that fails or is cancelled leaves only files that nothing names.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, VisibleFile};
-use model::{OwnWrites, Result, SegmentStamp, SqlError, StorageId};
+use model::{OwnWrites, Result, SegmentStamp, Since, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -56,6 +56,44 @@ impl Statement {
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
     pub fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
         Ok(self.listing(storage)?.files)
+    }
+
+    /// Returns those of [`Statement::files`] that are new since some point. Their other rows show as deleted, where
+    /// those are known.
+    pub fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>> {
+        let Listing { ids, files } = self.listing(storage)?;
+        let listed = ids.iter().zip(files.iter());
+        let first = match since {
+            Since::Statement(first) => first,
+            Since::Commit(commit) => {
+                let new: HashSet<_> = self.with_transaction(|_, manifest| {
+                    let entries = manifest.entries_of(storage).iter();
+                    Ok(entries.filter(|entry| entry.added > commit).map(|entry| entry.file.id).collect())
+                })?;
+                return Ok(listed.filter(|(id, _)| new.contains(id)).map(|(_, file)| file.clone()).collect());
+            }
+        };
+        let own = self.own()?;
+        let mut statements = own.earlier.clone();
+        statements.remove_range(..first.0);
+        let mut tables = self.with_transaction(|work, _| work.writes_of(&statements, |table| table == storage))?;
+        let mut older_rows = tables.remove(&storage).unwrap_or_default().older_rows_of_new_files(own.txn);
+        let narrow = |(id, file): (&FileId, &VisibleFile)| {
+            let older = older_rows.remove(id)?;
+            let mut file = file.clone();
+            file.deleted.add(older);
+            Some(file)
+        };
+        Ok(listed.filter_map(narrow).collect())
+    }
+
+    /// The rows that this statement has deleted so far, by their file's position in [`Statement::files`].
+    pub fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>> {
+        let Some(mut deleted) = self.writes.lock().get(&storage).map(|table| table.deleted.clone()) else {
+            return Ok(BTreeMap::new());
+        };
+        let ids = self.listing(storage)?.ids;
+        Ok((0..).zip(ids.iter()).filter_map(|(position, id)| Some((position, deleted.remove(id)?))).collect())
     }
 
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
@@ -177,11 +215,21 @@ impl Statement {
         if let Some(own) = &self.stamp.own {
             let mut tables = self.with_transaction(|work, _| work.writes_of(&own.earlier, |table| table == storage))?;
             if let Some(earlier) = tables.remove(&storage) {
-                listing = self.overlay(&listing, earlier)?;
+                listing = self.overlay(&listing, self.following_moves(storage, &listing, earlier)?)?;
             }
         }
         listings.insert(storage, listing.clone());
         Ok(listing)
+    }
+
+    /// A REPEATABLE READ transaction checks its keys at the latest snapshot, where a compaction may have moved the rows
+    /// that it deleted.
+    fn following_moves(&self, storage: StorageId, committed: &Listing, mut own: TableWrites) -> Result<TableWrites> {
+        let listed = committed.ids.iter().copied().chain(own.added.iter().map(|file| file.id));
+        if !own.deleted.is_empty() && listed.filter(|id| own.deleted.contains_key(id)).count() < own.deleted.len() {
+            conflicts::reconcile(&|file| self.store.entry(storage, file), &mut own)?;
+        }
+        Ok(own)
     }
 
     fn overlay(&self, committed: &Listing, mut own: TableWrites) -> Result<Listing> {
@@ -233,7 +281,11 @@ impl FileBuilder {
         if summary.base_bytes != base.length || summary.rows != old.summary.rows {
             return Err(SqlError::internal("a patch does not fit its file"));
         }
-        let deleted = files[position as usize].deleted.load()?.map(Arc::unwrap_or_clone).unwrap_or_default();
+        let mut deleted = files[position as usize].deleted.load()?.map(Arc::unwrap_or_clone).unwrap_or_default();
+        // An earlier part of the statement, such as MERGE's DELETE, may have taken other rows from the file.
+        if let Some(rows) = statement.writes.lock().get(&storage).and_then(|table| table.deleted.get(&old.id)) {
+            deleted |= rows - &changed;
+        }
         let mut live = RoaringBitmap::new();
         live.insert_range(0..summary.rows);
         let record = self.publish(summary, Some(base))?;

@@ -114,6 +114,22 @@ impl TableWrites {
         }
     }
 
+    /// For each file that these writes of `txn` added, the rows that they did not write themselves: those of other
+    /// statements in a bundle, and those that a patch of a committed file left as they were.
+    pub fn older_rows_of_new_files(mut self, txn: TxnId) -> BTreeMap<FileId, RoaringBitmap> {
+        let of_committed = self.patched.iter().filter(|(old, _)| old.txn != txn);
+        let changed: BTreeMap<_, _> = of_committed.map(|(_, successor)| (successor.file, &successor.changed)).collect();
+        let older_rows = |file: &Arc<FileRecord>| {
+            let mut rows = self.deleted.remove(&file.id).unwrap_or_default();
+            if let Some(changed) = changed.get(&file.id) {
+                rows.insert_range(0..file.summary.rows);
+                rows -= &***changed;
+            }
+            (file.id, rows)
+        };
+        self.added.iter().map(older_rows).collect()
+    }
+
     /// Leaves out the files that were both written and emptied.
     pub fn drop_emptied_files(&mut self) {
         self.added.retain(|file| {

@@ -100,6 +100,11 @@ pub(crate) fn is_table(relation: &Relation) -> bool {
     relation.as_table().is_some() || relation.id() < FIRST_VIEW
 }
 
+/// Whether PostgreSQL would call it a view.
+pub(crate) fn is_view(relation: &Relation) -> bool {
+    matches!(relation, Relation::View(_)) && !is_table(relation)
+}
+
 /// A view, if it is a user's. The system's have no query.
 pub(crate) fn as_users_view(relation: &Relation) -> Option<&View> {
     if let Relation::View(view) = relation { Some(&**view).filter(|view| !view.query.terms.is_empty()) } else { None }

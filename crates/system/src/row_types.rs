@@ -42,7 +42,7 @@ impl Snapshot {
     /// Each has its `typname`. That of an array has as many leading underscores as it takes to be unique in its schema.
     pub(crate) fn row_types(&self) -> impl Iterator<Item = (RowType<'_>, String)> {
         let mut array_names = HashSet::new();
-        self.catalog.relations().flat_map(move |relation| {
+        self.catalog.relations().filter(|relation| relation.as_sequence().is_none()).flat_map(move |relation| {
             let mut array = relation.name().clone();
             for _ in 1..MAX_NAME_BYTES {
                 array.name.insert(0, '_');
@@ -61,6 +61,6 @@ impl Snapshot {
     pub(crate) fn row_type(&self, oid: u32) -> Option<RowType<'_>> {
         let is_array = oid >= ROW_ARRAY_OFFSET;
         let relation = self.catalog.get(ObjectId(if is_array { oid - ROW_ARRAY_OFFSET } else { oid }))?;
-        Some(RowType { relation, is_array })
+        relation.as_sequence().is_none().then_some(RowType { relation, is_array })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 
 use model::catalog::{
-    Catalog, CheckConstraint, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+    Catalog, Constraint, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
 };
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
@@ -65,10 +65,10 @@ impl Snapshot {
         self.catalog.find(name).or_else(|| self.listing.relations.iter().find(|system| system.name() == name))
     }
 
-    pub(crate) fn constraint(&self, id: ObjectId) -> Option<(&Relation, &CheckConstraint)> {
-        let tables = || checks(self.catalog.relations()).map(|(table, check)| (check.id, table.id())).collect();
+    pub(crate) fn constraint(&self, id: ObjectId) -> Option<(&Relation, Constraint<'_>)> {
+        let tables = || constraints(self.catalog.relations()).map(|(table, it)| (it.id(), table.id())).collect();
         let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
-        Some((table, table.checks().iter().find(|check| check.id == id)?))
+        Some((table, table.constraints().find(|constraint| constraint.id() == id)?))
     }
 
     /// Each has its table.
@@ -135,8 +135,8 @@ pub(crate) fn columns<'a>(
     relations.flat_map(|relation| relation.columns().iter().map(move |column| (relation, column)))
 }
 
-pub(crate) fn checks<'a>(
+pub(crate) fn constraints<'a>(
     relations: impl Iterator<Item = &'a Relation>,
-) -> impl Iterator<Item = (&'a Relation, &'a CheckConstraint)> {
-    relations.flat_map(|relation| relation.checks().iter().map(move |check| (relation, check)))
+) -> impl Iterator<Item = (&'a Relation, Constraint<'a>)> {
+    relations.flat_map(|relation| relation.constraints().map(move |constraint| (relation, constraint)))
 }

@@ -368,6 +368,13 @@ UPDATE revised SET d = id % 7 WHERE id < 9 RETURNING *;
 -- The row may belong on another segment.
 -- does not fire: partial_update
 UPDATE revised SET id = abs(id) WHERE id < 9 RETURNING *;
+CREATE TABLE keyed (id int PRIMARY KEY, d int);
+INSERT INTO keyed SELECT id, d FROM fact;
+-- fires: incremental_key_check
+UPDATE keyed SET id = abs(id) WHERE id < 9 RETURNING *;
+-- No key has a new value.
+-- does not fire: incremental_key_check
+UPDATE keyed SET d = id % 7 WHERE id < 9 RETURNING *;
 -- fires: column_patches
 UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches

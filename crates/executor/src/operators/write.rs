@@ -13,7 +13,7 @@ use arrow::array::{AsArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
 use columnar::{FileWriter, WriteOptions};
-use expr::{Column, Evaluator};
+use expr::Evaluator;
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
 use model::catalog::PartitionIndex;
@@ -250,17 +250,19 @@ impl Appender {
     }
 }
 
-pub fn delete(
-    node: &Node,
-    target: Target,
-    table: &TableRef,
-    row_id: Column,
-    setup: &Setup,
-    input: Vec<Rows>,
-) -> Result<Vec<Rows>> {
-    let row_id = position(row_id.id, &node.inputs[0].column_ids())?;
-    let storages = table.partitioning.storages().collect();
-    let deletion = Deletion { target, storages, row_id, deleted: BTreeMap::new(), held: setup.memory.reservation() };
+pub fn delete(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let Operator::Delete { table, row_id, if_repeated } = &node.operator else {
+        return Err(SqlError::internal("not a delete"));
+    };
+    let mut deletion = Deletion {
+        target,
+        storages: table.partitioning.storages().collect(),
+        row_id: position(row_id.id, &node.inputs[0].column_ids())?,
+        if_repeated: if_repeated.clone(),
+        deleted: BTreeMap::new(),
+        held: setup.memory.reservation(),
+    };
+    deletion.recall_earlier_deletes()?;
     run_change(node, deletion, input)
 }
 
@@ -269,6 +271,7 @@ struct Deletion {
     target: Target,
     storages: Vec<StorageId>,
     row_id: usize,
+    if_repeated: Option<SqlError>,
     /// By the position of their file in [`Tables::files_of_all`].
     deleted: BTreeMap<u32, RoaringBitmap>,
     held: Reservation,
@@ -281,7 +284,10 @@ impl Change for Deletion {
             self.deleted.entry((ids[row] >> 32) as u32).or_default().insert(ids[row] as u32)
         });
         self.held.require(self.deleted.values().map(RoaringBitmap::serialized_size).sum())?;
-        keep(batch, is_new)
+        match &self.if_repeated {
+            Some(error) if is_new.count_set_bits() < ids.len() => Err(error.clone()),
+            _ => keep(batch, is_new),
+        }
     }
 
     fn finish(&mut self) -> Result<bool> {
@@ -290,6 +296,17 @@ impl Change for Deletion {
 }
 
 impl Deletion {
+    /// A statement's other deletes are in WITH definitions, each of which has ended before the next part is opened.
+    fn recall_earlier_deletes(&mut self) -> Result<()> {
+        let mut first_file = 0;
+        for &storage in &self.storages {
+            let earlier = self.target.tables.deleted(storage)?;
+            self.deleted.extend(earlier.into_iter().map(|(file, rows)| (first_file + file, rows)));
+            first_file += self.target.tables.files(storage)?.len() as u32;
+        }
+        Ok(())
+    }
+
     fn hand_over(&mut self) -> Result<()> {
         if self.deleted.is_empty() {
             return Ok(());

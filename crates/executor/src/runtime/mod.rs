@@ -20,3 +20,4 @@ mod reencode;
 mod rounds;
 mod run;
 mod scan_hints;
+pub mod sequences;

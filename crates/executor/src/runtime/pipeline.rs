@@ -55,7 +55,7 @@ impl Run {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Fetch(plan) => {
                 let (_, tables) = self.local.segment()?;
-                let files = tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?;
+                let files = tables.files_to_read(&plan.table)?;
                 let columns: Vec<_> = plan.columns.iter().map(|(_, stored)| stored.clone()).collect();
                 let worker = |rows| {
                     let cursor = columnar::live_rows(files.clone(), &columns, &setup.memory)?;
@@ -168,9 +168,7 @@ impl Run {
                     vec![stream::nothing()]
                 })
             }
-            Operator::Delete { table, row_id } => {
-                write::delete(node, write::Target::new(&self.local)?, table, *row_id, &setup, input(0)?)
-            }
+            Operator::Delete { .. } => write::delete(node, write::Target::new(&self.local)?, &setup, input(0)?),
             Operator::Insert { .. } => write::insert(node, write::Target::new(&self.local)?, &setup, input(0)?),
         }
     }
@@ -187,7 +185,7 @@ impl Run {
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
         columnar::Scan::new(ScanRequest {
-            files: tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?,
+            files: tables.files_to_read(&plan.table)?,
             plan,
             output: &node.column_ids(),
             segment,

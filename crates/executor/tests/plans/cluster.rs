@@ -135,6 +135,14 @@ impl Tables for MemoryTables {
         Ok(self.storage(storage).lock().as_slice().into())
     }
 
+    fn files_since(&self, _: StorageId, _: model::Since) -> Result<Arc<[VisibleFile]>> {
+        unreachable!("recent rows are tested with a real store")
+    }
+
+    fn deleted(&self, _: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>> {
+        Ok(BTreeMap::new())
+    }
+
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
         Ok(Box::new(File { key: NEXT_KEY.fetch_add(1, Relaxed), bytes: Vec::new(), table: self.storage(storage) }))

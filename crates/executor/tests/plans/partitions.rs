@@ -58,7 +58,9 @@ async fn a_delete_finds_each_row_in_its_own_partition() {
     let row_id = joined.columns[2];
     assert_eq!(row_id.ty, Type::Int8);
     let found = motion(joined, Gang::All, Routing::Explicit(segment));
-    cluster.rows(gather(over(found, Operator::Delete { table: by_ranges(true), row_id })), CRAMPED).await;
+    cluster
+        .rows(gather(over(found, Operator::Delete { table: by_ranges(true), row_id, if_repeated: None })), CRAMPED)
+        .await;
     assert_eq!(stored(&cluster, by_ranges(true)).await, (1..=24_000).filter(|n| n % 7 != 0).collect::<Vec<_>>());
 }
 

@@ -112,8 +112,10 @@ async fn a_row_that_is_named_twice_is_deleted_once_on_its_own_segment() {
     let twice = shuffle(union_all(&[column(Type::Int8)], vec![numbers(20_000), numbers(20_000)]));
     let joined = join_on_first(JoinKind::Inner, shuffle(scan(None)), twice);
     let (segment, row_id) = (joined.columns[1], joined.columns[2]);
-    let delete =
-        over(motion(joined, Gang::All, Routing::Explicit(segment)), Operator::Delete { table: table(), row_id });
+    let delete = over(
+        motion(joined, Gang::All, Routing::Explicit(segment)),
+        Operator::Delete { table: table(), row_id, if_repeated: None },
+    );
     assert_eq!(sorted_ints(&cluster.rows(gather(delete), CRAMPED).await), (1..=20_000).collect::<Vec<_>>());
     assert_eq!(stored(&cluster).await, (20_001..=30_000).collect::<Vec<_>>());
 }

@@ -62,6 +62,8 @@ impl Evaluator {
 pub struct EvaluatorList {
     roots: Vec<Node>,
     rules: Rules,
+    /// A volatile function may do something, so it is run on no rows but its own.
+    may_speculate: bool,
 }
 
 impl EvaluatorList {
@@ -76,7 +78,7 @@ impl EvaluatorList {
             };
             Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
         })?;
-        Ok(Self { roots, rules })
+        Ok(Self { roots, rules, may_speculate: !exprs.iter().any(|expr| expr.is_volatile()) })
     }
 
     pub fn on<'a>(&'a self, batch: &'a Batch) -> Evaluation<'a> {
@@ -102,7 +104,8 @@ impl Evaluation<'_> {
     }
 
     fn input(&self) -> Input<'_> {
-        Input::new(self.batch.columns(), self.batch.rows(), &self.known, &self.list.rules)
+        let input = Input::new(self.batch.columns(), self.batch.rows(), &self.known, &self.list.rules);
+        Input { may_speculate: self.list.may_speculate, ..input }
     }
 }
 

@@ -92,6 +92,9 @@ impl Call {
             memory::make_room(TEXT_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
         }
         let views = self.views(args);
+        if let Definition::Batch(compute) = overload.definition {
+            return compute(self, &views, rows).map(Datum::rows);
+        }
         let rows = if scalar { 1 } else { rows };
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
         let mut results = Builder::new(self.ty, rows);
@@ -104,6 +107,7 @@ impl Call {
             match overload.definition {
                 Definition::Returns(compute) => results.push(&compute(row)?)?,
                 Definition::Writes(write) => results.write(|out| write(row, out))?,
+                Definition::Batch(_) => unreachable!("it was dealt with above"),
             }
         }
         Ok(Datum::new(results.finish(), scalar))

@@ -35,6 +35,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("(offset)", &[Type::Int8], Type::Int8, |r| {
         not_negative(r, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)
     }),
+    // It takes a SQLSTATE and a message. It is volatile so that the planner leaves it where the binder put it.
+    function("(fail)", &[Type::Text, Type::Text], Type::Bool, |r| {
+        Err(SqlError::new(SqlState::with_code(r.text(0)).unwrap_or(SqlState::CHECK_VIOLATION), r.text(1)))
+    })
+    .volatile(),
 ];
 
 /// Checks a count of rows that was not known when the statement was bound.

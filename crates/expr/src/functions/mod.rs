@@ -22,6 +22,7 @@ mod positions;
 mod regex;
 mod regex_dialect;
 mod released;
+mod sequences;
 mod string;
 mod submatch;
 
@@ -37,7 +38,7 @@ pub use self::formatting::quote_identifier;
 use crate::Expr;
 use crate::system::Signature;
 use crate::vector::Datum;
-use crate::vector::cell::{Cell, Written};
+use crate::vector::cell::{Cell, View, Written};
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
@@ -54,6 +55,7 @@ const FAMILIES: &[&[Overload]] = &[
     math::FUNCTIONS,
     moments::FUNCTIONS,
     regex::FUNCTIONS,
+    sequences::FUNCTIONS,
     string::FUNCTIONS,
 ];
 
@@ -70,6 +72,8 @@ pub(crate) const ANY_ARRAY: Type = Type::Array(Element::ANY);
 pub(crate) enum Definition {
     Returns(Returner),
     Writes(Writer),
+    /// For a function that has no meaning for one row alone. It is given the number of rows, and sees to NULLs itself.
+    Batch(fn(&Call, &[View], usize) -> Result<ArrayRef>),
 }
 
 type Returner = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
@@ -313,8 +317,8 @@ pub fn has_function(name: &str) -> bool {
 pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const PREFIXES: &str =
         "array_fill array_to_ json to_jsonb row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep_ regexp_matches";
-    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit hashtext lastval \
-        nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr";
+    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time get_bit hashtext \
+        normalize parse_ident set_bit setseed sind tand timeofday to_ascii unistr";
     match (name, types) {
         ("->" | "->>" | "#>" | "#>>", [Type::Json, _]) => true,
         ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,

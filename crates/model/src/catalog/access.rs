@@ -53,7 +53,9 @@ impl Privileges {
 pub enum ObjectClass {
     Database,
     Schema,
+    /// A table or a view.
     Relation,
+    Sequence,
 }
 
 impl ObjectClass {
@@ -62,6 +64,7 @@ impl ObjectClass {
             ObjectClass::Database => "database",
             ObjectClass::Schema => "schema",
             ObjectClass::Relation => "relation",
+            ObjectClass::Sequence => "sequence",
         }
     }
 
@@ -72,6 +75,7 @@ impl ObjectClass {
             ObjectClass::Database => of_database,
             ObjectClass::Schema => Privileges::USAGE | Privileges::CREATE,
             ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE,
+            ObjectClass::Sequence => Privileges::USAGE | Privileges::SELECT | Privileges::UPDATE,
         }
     }
 }
@@ -190,9 +194,10 @@ impl Catalog {
             return access.class.privileges();
         }
         let inherited = self.roles.inherited_by(role);
+        let usage = if access.class == ObjectClass::Schema { Privileges::USAGE } else { Privileges::empty() };
         let everywhere = [
-            (RoleId::READ_ALL_DATA, Privileges::USAGE | Privileges::SELECT),
-            (RoleId::WRITE_ALL_DATA, Privileges::USAGE | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE),
+            (RoleId::READ_ALL_DATA, usage | Privileges::SELECT),
+            (RoleId::WRITE_ALL_DATA, usage | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE),
         ];
         let grants = access.effective_grants();
         let held = grants.iter().chain(everywhere).filter(|(to, _)| *to == RoleId::PUBLIC || inherited.contains(to));

@@ -56,7 +56,7 @@ impl Catalog {
                 self.get(object).is_some_and(|relation| relation.columns().iter().any(|column| column.number == number))
             }
             Subject::Object(object, Part::Constraint(id)) => {
-                self.get(object).is_some_and(|relation| relation.checks().iter().any(|check| check.id == id))
+                self.get(object).is_some_and(|relation| relation.constraints().any(|constraint| constraint.id() == id))
             }
         }
     }

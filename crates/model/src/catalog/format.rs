@@ -7,9 +7,13 @@ use imbl::OrdMap;
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::numbering::Newest;
 use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
+use crate::catalog::sequences::{
+    Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions,
+};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
 };
@@ -19,7 +23,7 @@ use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
-    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation }
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 155 => Sequence }
     newtype Grants(Vec<(RoleId, Privileges)>)
     struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
 
@@ -72,9 +76,73 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
+        #[since(V2)] 155 => foreign_keys: Vec<ForeignKey>,
+        #[since(V2)] 156 => sequences: Vec<OwnedSequence>,
+        #[since(V2)] 157 => has_default_distribution: bool,
     }
 
-    struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber>, 3 => is_clustered: bool }
+    struct Index {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => columns: Vec<ColumnNumber>,
+        3 => is_clustered: bool,
+        4 => key: Option<Key>,
+    }
+
+    struct Key { 0 => kind: KeyKind, 1 => nulls_are_equal: bool, 2 => timing: Timing }
+    enum KeyKind { 0 => Primary, 1 => Unique, 2 => Index }
+    enum Timing { 0 => Immediate, 1 => Deferrable, 2 => Deferred }
+
+    struct ForeignKey {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => columns: Vec<ColumnNumber>,
+        3 => table: ObjectId,
+        4 => referenced: Vec<ColumnNumber>,
+        5 => options: ForeignKeyOptions,
+    }
+
+    struct ForeignKeyOptions {
+        0 => is_match_full: bool,
+        1 => on_update: ReferentialAction,
+        2 => on_delete: ReferentialAction,
+        3 => timing: Timing,
+    }
+
+    enum ReferentialAction { 0 => NoAction, 1 => Restrict, 2 => Cascade, 3 => SetNull, 4 => SetDefault }
+
+    struct Sequence {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => options: SequenceOptions,
+        3 => generation: u64,
+        4 => first: i64,
+    }
+
+    struct SequenceOptions {
+        0 => ty: Type,
+        1 => start: i64,
+        2 => increment: i64,
+        3 => min: i64,
+        4 => max: i64,
+        5 => cache: i64,
+        6 => cycles: bool,
+    }
+
+    struct OwnedSequence { 0 => column: ColumnNumber, 1 => sequence: ObjectId, 2 => identity: Option<Identity> }
+    enum Identity { 0 => Always, 1 => ByDefault }
+    struct Counter { 0 => sequence: ObjectId, 1 => generation: u64 }
+    struct Position { 0 => last_value: i64, 1 => is_called: bool }
+    struct Run { 0 => first: i64, 1 => step: i64, 2 => count: u64 }
+
+    enum SequenceOperation {
+        0 => Next { 0 => count: u64, 1 => is_for_identity: bool },
+        1 => Set(0 => position: Position),
+        2 => Current,
+        3 => Latest,
+        4 => LastValue,
+        5 => IsCalled,
+    }
 
     struct TableColumn {
         0 => number: ColumnNumber,
@@ -86,7 +154,12 @@ crate::formats! {
         6 => missing: Value,
     }
 
-    struct CheckConstraint { 0 => id: ObjectId, 1 => name: String, 2 => condition: Definition }
+    struct CheckConstraint {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => condition: Definition,
+        #[since(V2)] 155 => is_unvalidated: bool,
+    }
 
     enum Distribution {
         0 => Hashed(0 => column_numbers: Vec<ColumnNumber>),
@@ -102,7 +175,12 @@ crate::formats! {
     }
 
     struct QualifiedName { 0 => schema: String, 1 => name: String }
-    enum Relation { 0 => Table(0 => table: Arc<Table>), 1 => View(0 => view: Arc<View>) }
+
+    enum Relation {
+        0 => Table(0 => table: Arc<Table>),
+        1 => View(0 => view: Arc<View>),
+        #[since(V2)] 155 => Sequence(0 => sequence: Arc<Sequence>),
+    }
 
     enum CatalogChange {
         0 => CreateSchema { 0 => name: String, 1 => id: ObjectId, 2 => access: Access },
@@ -116,6 +194,7 @@ crate::formats! {
         8 => ReplaceDefaultGrants { 0 => scope: DefaultScope, 1 => old: Grants, 2 => new: Grants },
         9 => DropRole(0 => role_id: RoleId),
         10 => Comment(0 => subject: Subject, 1 => value: Option<Arc<str>>),
+        #[since(V2)] 155 => SetCounter(0 => counter: Counter, 1 => position: Option<Position>),
     }
 
     struct Catalog {
@@ -127,6 +206,7 @@ crate::formats! {
         5 => defaults: OrdMap<DefaultScope, Grants>,
         6 => comments: OrdMap<Subject, Arc<str>>,
         7 => newest: Newest,
+        #[since(V2)] 155 => counters: OrdMap<Counter, Position>,
     }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }

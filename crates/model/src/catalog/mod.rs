@@ -1,4 +1,4 @@
-//! Schemas, tables, views and roles, as of one commit.
+//! Schemas, tables, views, sequences and roles, as of one commit.
 //!
 //! A [`Catalog`] is a persistent structure: cloning is free, so each snapshot keeps the version that it began
 //! with, and a transaction lays its own uncommitted changes over a clone.
@@ -10,18 +10,22 @@ mod access;
 mod comments;
 mod definition;
 mod format;
+mod keys;
 mod numbering;
 mod partitions;
 mod roles;
+mod sequences;
 
 use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
+pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 
 use imbl::OrdMap;
 
@@ -52,6 +56,10 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub sequences: Vec<OwnedSequence>,
+    /// Whether no DISTRIBUTED clause has been given, so that a key which is added later may choose the distribution.
+    pub has_default_distribution: bool,
 }
 
 impl Table {
@@ -103,6 +111,8 @@ pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
+    /// NOT VALID: the rows that were there when it was added have not been checked.
+    pub is_unvalidated: bool,
 }
 
 /// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
@@ -113,6 +123,7 @@ pub struct Index {
     pub columns: Vec<ColumnNumber>,
     /// Whether compaction keeps the table's rows in the order of these columns. At most one index of a table is.
     pub is_clustered: bool,
+    pub key: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -159,6 +170,7 @@ impl QualifiedName {
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
+    Sequence(Arc<Sequence>),
 }
 
 impl Relation {
@@ -166,6 +178,7 @@ impl Relation {
         match self {
             Relation::Table(table) => table.id,
             Relation::View(view) => view.id,
+            Relation::Sequence(sequence) => sequence.id,
         }
     }
 
@@ -173,6 +186,7 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.name,
             Relation::View(view) => &view.name,
+            Relation::Sequence(sequence) => &sequence.name,
         }
     }
 
@@ -180,6 +194,7 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.columns,
             Relation::View(view) => &view.columns,
+            Relation::Sequence(_) => &[],
         }
     }
 
@@ -202,7 +217,11 @@ impl Relation {
     }
 
     pub fn noun(&self) -> &'static str {
-        if self.as_table().is_some() { "table" } else { "view" }
+        match self {
+            Relation::Table(_) => "table",
+            Relation::View(_) => "view",
+            Relation::Sequence(_) => "sequence",
+        }
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
@@ -254,6 +273,8 @@ pub enum CatalogChange {
     },
     DropRole(RoleId),
     Comment(Subject, Option<Arc<str>>),
+    /// The leader commits these by themselves, outside any client's transaction.
+    SetCounter(Counter, Option<Position>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -267,6 +288,7 @@ pub struct Catalog {
     defaults: OrdMap<DefaultScope, Grants>,
     comments: OrdMap<Subject, Arc<str>>,
     newest: Newest,
+    counters: OrdMap<Counter, Position>,
 }
 
 impl Default for Catalog {
@@ -285,6 +307,7 @@ impl Default for Catalog {
             defaults: OrdMap::new(),
             comments: OrdMap::new(),
             newest: Newest::default(),
+            counters: OrdMap::new(),
         }
     }
 }
@@ -405,6 +428,7 @@ impl Catalog {
             CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => {
                 self.insert(new)?;
                 self.forget_orphaned_comments(new.id());
+                self.forget_unused_counters(old);
                 Ok(())
             }
             CatalogChange::Replace { .. } => Err(changed_meanwhile()),
@@ -412,6 +436,7 @@ impl Catalog {
                 let dropped = self.remove(*id)?;
                 self.access.remove(id);
                 self.forget_orphaned_comments(*id);
+                self.forget_unused_counters(&dropped);
                 let dependent = self.dependents(*id).next();
                 let noun = dropped.noun();
                 dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
@@ -429,6 +454,10 @@ impl Catalog {
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
+            CatalogChange::SetCounter(counter, position) => {
+                self.set_counter(*counter, *position);
+                Ok(())
+            }
         }
     }
 

@@ -10,7 +10,7 @@
 
 use std::sync::{Mutex, PoisonError};
 
-use super::{Catalog, CatalogChange};
+use super::{Catalog, CatalogChange, Constraint};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 /// Those below are the system's.
@@ -29,7 +29,7 @@ impl Newest {
         match change {
             CatalogChange::CreateSchema { id, .. } => self.object = self.object.max(*id),
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
-                let parts = new.checks().iter().map(|check| check.id).chain(new.indexes().iter().map(|index| index.id));
+                let parts = new.constraints().map(Constraint::id).chain(new.indexes().iter().map(|index| index.id));
                 self.object = parts.fold(self.object.max(new.id()), Ord::max);
             }
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),

@@ -38,6 +38,7 @@ pub fn table_ref(table: &Table) -> TableRef {
         segments: table.segments,
         is_replicated: table.distribution == Distribution::Replicated,
         indexed: table.indexed_columns(),
+        since: None,
     }
 }
 
@@ -112,8 +113,9 @@ impl Planner<'_> {
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
-        let Scan { table, alias, columns } = scan;
-        let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
+        let Scan { table, alias, columns, recent } = scan;
+        let table = TableRef { since: recent.map(|recent| recent.since), ..table_ref(&table) };
+        let scan = physical::Scan { table, alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { resident_row_ids, guess, ..path }))
     }
@@ -153,7 +155,11 @@ impl Planner<'_> {
             };
             columns.insert(column.id, profile);
         }
-        Profile { rows, columns }
+        let mut profile = Profile { rows, columns };
+        if let Some(recent) = scan.recent {
+            profile.resize(rows.min(recent.estimated_rows.max(1) as f64));
+        }
+        profile
     }
 
     fn exaggeration_of(&self, table: &str) -> f64 {

@@ -206,7 +206,9 @@ impl<'a> Planner<'a> {
             Logical::Recursive { cte, columns, seed, step, distinct } => {
                 self.recursive(cte, columns, (*seed.0, seed.1), (*step.0, step.1), distinct)?
             }
-            Logical::Delete { input, table, segment_id, row_id } => self.delete(*input, &table, segment_id, row_id)?,
+            Logical::Delete { input, table, segment_id, row_id, if_repeated } => {
+                self.delete(*input, &table, segment_id, row_id, if_repeated)?
+            }
             Logical::Insert { input, table, values, checks, replaces: Some(old) } => {
                 self.update(*input, &table, &values, &checks, &old)?
             }

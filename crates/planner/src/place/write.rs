@@ -44,6 +44,7 @@ impl Planner<'_> {
                 }
                 Distribution::Random => match self.environment.narrow_segments(table) {
                     Some(segments) => self.send_to_first(path, &[], segments, width),
+                    None if self.environment.options.force_motions => self.round_robin(path, width),
                     None if path.locus.sites == Sites::Spread && !is_lumpy(&path) => path,
                     None => self.round_robin(path, width),
                 },
@@ -118,13 +119,18 @@ impl Planner<'_> {
         table: &Table,
         segment_id: Column,
         row_id: Column,
+        if_repeated: Option<SqlError>,
     ) -> Result<Choices> {
         let is_empty = matches!(&input, Logical::Values { rows, .. } if rows.is_empty());
         let Choices { profile, paths } = self.plan(input)?;
         let delete = |path: Path| {
             let rows = path.rows;
             let cost = cost::evaluate(self.rows_per_site(&path), 20);
-            path.then(Operator::Delete { table: table_ref(table), row_id }, rows, cost)
+            path.then(
+                Operator::Delete { table: table_ref(table), row_id, if_repeated: if_repeated.clone() },
+                rows,
+                cost,
+            )
         };
         let place = |path: Path| {
             let is_resident = path.resident_row_ids.contains(&row_id.id);

@@ -1,21 +1,33 @@
 //! Has an UPDATE read and carry only the columns that it sets. The operator that stores the rows supplies the rest.
 
-use expr::{Column, Expr};
+use std::collections::HashMap;
+
+use expr::{ColumnId, Expr};
 use model::catalog::{Distribution, Table};
 use model::{ColumnNumber, Rule, Rules};
 use plan::logical::{Logical, OldRows, ScanColumn};
 
 /// Takes a plan as the binder made it, in which an UPDATE is an insert over a projection over a delete.
 pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
+    let mut scanned = HashMap::new();
+    let mut last_deletes = HashMap::new();
+    root.visit(&mut |node| {
+        note_scanned(node, &mut scanned);
+        if let Logical::Delete { table, row_id, .. } = node {
+            last_deletes.insert(table.id, *row_id);
+        }
+    });
     root.visit_mut(&mut |node| {
         let Logical::Insert { input, table, values, checks, replaces } = node else { return };
         let Logical::Project { input, .. } = &**input else { return };
-        let Logical::Delete { input, table: deleted_from, segment_id, row_id } = &**input else { return };
-        let scanned = scanned_with(input, *row_id);
+        let Logical::Delete { table: deleted_from, segment_id, row_id, .. } = &**input else { return };
+        let Some(&(scan, _)) = scanned.get(&row_id.id) else { return };
         let (kept, changed): (Vec<_>, Vec<_>) = (table.columns.iter().map(|column| column.number))
             .zip(values.iter().copied())
-            .partition(|stored| scanned.contains(stored));
+            .partition(|(number, value)| scanned.get(&value.id) == Some(&(scan, Some(*number))));
+        // A patch takes the place of a whole file, so no later part of the statement could delete from that file.
         if deleted_from.id != table.id
+            || last_deletes[&table.id] != *row_id
             || changed.is_empty()
             || kept.is_empty()
             || changed.iter().any(|(number, _)| may_move_rows(table, *number))
@@ -32,20 +44,26 @@ pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
     });
 }
 
-/// The stored columns of the scan that makes a row id.
-fn scanned_with(plan: &Logical, row_id: Column) -> Vec<(ColumnNumber, Column)> {
-    let mut columns = Vec::new();
-    plan.visit(&mut |node| {
-        if let Logical::Scan(scan) = node
-            && scan.columns.contains(&(row_id, ScanColumn::RowId))
-        {
-            columns.extend(scan.columns.iter().filter_map(|(column, source)| match source {
-                ScanColumn::Stored(stored) => Some((stored.number, *column)),
-                ScanColumn::SegmentId | ScanColumn::RowId => None,
-            }));
+/// For each column that comes unchanged from a scan of rows to change, notes the row id of that scan, and the column's
+/// number if it is a stored one.
+fn note_scanned(node: &Logical, scanned: &mut HashMap<ColumnId, (ColumnId, Option<ColumnNumber>)>) {
+    match node {
+        Logical::Scan(scan) => {
+            let Some((row_id, _)) = scan.columns.iter().find(|(_, source)| *source == ScanColumn::RowId) else {
+                return;
+            };
+            for (column, source) in &scan.columns {
+                let number = if let ScanColumn::Stored(stored) = source { Some(stored.number) } else { None };
+                scanned.insert(column.id, (row_id.id, number));
+            }
         }
-    });
-    columns
+        Logical::CteScan { columns, .. } => {
+            for (own, shared) in columns {
+                scanned.extend(scanned.get(shared).map(|source| (own.id, *source)));
+            }
+        }
+        _ => {}
+    }
 }
 
 /// Whether a new value in this column may have to be stored elsewhere than the old. A replicated row is computed on one

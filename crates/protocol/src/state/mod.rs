@@ -470,6 +470,9 @@ mod tests {
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
+            foreign_keys: Vec::new(),
+            sequences: Vec::new(),
+            has_default_distribution: false,
         }))
     }
 

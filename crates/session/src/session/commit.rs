@@ -46,6 +46,13 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
+        if self.transaction.as_ref().is_some_and(|transaction| !transaction.work.unconfirmed.is_empty()) {
+            self.arm();
+            if let Err(error) = self.guard().run(Box::pin(self.confirm_keys())).await {
+                self.roll_back();
+                return Err(error);
+            }
+        }
         if let Err(error) = self.layout_change.propose().await {
             self.roll_back();
             return Err(error);

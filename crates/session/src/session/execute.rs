@@ -203,9 +203,16 @@ impl Session {
         let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
-            Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
+            Statement::Write(write)
+                if write.changes.is_empty()
+                    && is_own(write.table.id)
+                    && write.targets.iter().all(|target| is_own(target.table.id)) =>
+            {
+                return Ok(true);
+            }
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Reshape(reshape) => reshape.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
@@ -217,7 +224,7 @@ impl Session {
         Ok(true)
     }
 
-    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+    pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
         self.handle.set_writing(true);
         let transaction = &*self.open_transaction();
@@ -227,6 +234,12 @@ impl Session {
             let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
         }
+        Ok(())
+    }
+
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+        self.take_locks(locks).await?;
+        let transaction = &*self.open_transaction();
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
         if transaction.has_fixed_snapshot() {
             let then = view.snapshot.catalog();

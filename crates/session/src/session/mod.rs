@@ -5,12 +5,16 @@
 //! | `execute` | parses a statement, takes its snapshot, binds it and takes its locks |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `keys` | checks unique keys once rows have been written |
+//! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
 mod commit;
 mod environment;
 mod execute;
 mod file_log;
+mod keys;
+mod reshape;
 mod statements;
 
 use std::collections::HashMap;
@@ -18,7 +22,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{Fields, Rows};
+use dispatch::{DrawnValues, Fields, Rows};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Term, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
@@ -56,6 +60,7 @@ pub struct Session {
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
     notices: Vec<SqlError>,
+    drawn: Arc<parking_lot::Mutex<DrawnValues>>,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -116,6 +121,7 @@ impl Session {
             prepared: HashMap::new(),
             cursors: HashMap::new(),
             notices: Vec::new(),
+            drawn: Arc::default(),
             transactions_ended: 0,
             savepoints_made: 0,
             temp_tables_since: None,

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
-use model::catalog::{CatalogChange, Table};
+use dispatch::{
+    Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
+};
+use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, RuleSet, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
@@ -48,7 +50,8 @@ pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
         WriteVerb::Insert => "INSERT",
         WriteVerb::Update => "UPDATE",
         WriteVerb::Delete => "DELETE",
-        WriteVerb::CreateTableAs => "SELECT",
+        WriteVerb::Merge => "MERGE",
+        WriteVerb::Select | WriteVerb::CreateTableAs => "SELECT",
         WriteVerb::CopyIn(_) => "COPY",
     }
 }
@@ -94,6 +97,11 @@ impl Session {
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
             resumption: self.settings.resumption(),
+            sequence_user: SequenceUser {
+                role: self.current_role(),
+                is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
+                drawn: self.drawn.clone(),
+            },
             force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
             record,
@@ -135,6 +143,11 @@ impl Session {
             Statement::Define { tag, changes } => {
                 self.change_catalog(&view, changes)?;
                 done(tag)
+            }
+            Statement::Reshape(mut reshape) => {
+                self.change_catalog(&view, std::mem::take(&mut reshape.changes))?;
+                drop(view);
+                Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
             }
             Statement::Explain { statement, analyze, costs, rules } => {
                 self.explain(*statement, analyze, costs, rules, view).await
@@ -185,9 +198,11 @@ impl Session {
     }
 
     async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
-        let Write { verb, table, changes, query, returning } = write;
+        let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
-        let dispatch = self.dispatch(query, view);
+        let mut dispatch = self.dispatch(query, view);
+        // The rows must outlast a primary while their keys are checked.
+        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
         let mut finished = dispatch.run(&Delivery::Keep, None).await?;
         let tag = Tag::Counted(verb_name(&verb));
         let (outcome, count) = if returning {
@@ -201,7 +216,15 @@ impl Session {
         drop(dispatch);
         let mut written = Written::default();
         written.add(&finished, count);
-        self.open_transaction().record_write(&written, table.storages().collect(), count);
+        for target in &targets {
+            let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
+            let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
+            let changed = inserted.max(deleted) / u64::from(copies);
+            self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
+            if Box::pin(self.check_keys(target, &written, changed)).await? {
+                finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
+            }
+        }
         Ok((outcome, finished))
     }
 
@@ -213,7 +236,7 @@ impl Session {
         input: Input,
         client: &mut impl CopySource,
     ) -> Result<u64> {
-        let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, .. } = write else {
+        let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, targets, .. } = write else {
             return Err(SqlError::internal("only a COPY is a load"));
         };
         self.change_catalog(&view, changes)?;
@@ -236,6 +259,9 @@ impl Session {
             self.settle_rejects(policy, &written)?;
         }
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
+        for target in &targets {
+            Box::pin(self.check_keys(target, &written, written.rows)).await?;
+        }
         Ok(written.rows)
     }
 
@@ -351,6 +377,7 @@ impl Session {
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.prepared.clear();
                 self.cursors.clear();
+                self.drawn = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,

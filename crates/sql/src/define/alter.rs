@@ -1,23 +1,48 @@
-//! ALTER TABLE and ALTER VIEW. Only what needs no stored row to be read or rewritten is offered.
+//! ALTER TABLE and ALTER VIEW. Each action edits the definition, and [`super::reshape`] then sees to the rows.
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, Privileges, QualifiedName, Relation, Table, View};
-use model::{ObjectId, Result, SqlError, SqlState, Value};
+use model::catalog::{
+    Distribution, ForeignKey, Key, KeyKind, Privileges, QualifiedName, Relation, Sequence, Table, TableColumn, View,
+};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 
-use super::table::check_column_name;
+use super::keys::{drop_constraint, prepare_key_columns, rename_constraint, validate_constraint};
+use super::reshape::{RowChanges, is_stored_alike};
+use super::sequence::identity_sequence;
+use super::table::{check_column_name, check_column_type, declared_distribution};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::column_names::{column_position, no_such_column};
 use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
-use crate::syntax::{Alteration, ColumnDefinition, ObjectKind};
+use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, SequenceClauses, ast, syntax_error};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
     SqlError::new(
         SqlState::DUPLICATE_COLUMN,
         format!("column \"{name}\" of relation \"{}\" already exists", table.name.name),
     )
+}
+
+/// The bounds of partitions are values of the key's type. An integer is the same value in a wider type.
+fn check_partition_key_keeps_its_values(table: &Table, old: &TableColumn, ty: Type) -> Result<()> {
+    let is_widened = old.ty.is_integer() && ty.is_integer() && expr::is_lossless_cast(old.ty, ty);
+    if table.partitioning.key.contains(&old.number) && !is_widened {
+        let message = format!("cannot alter column \"{}\" because it is part of the partition key", old.name);
+        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    Ok(())
+}
+
+fn position_unless_identity(table: &Table, name: &str) -> Result<usize> {
+    let position = column_position(table, name)?;
+    match table.identity(table.columns[position].number) {
+        Some(_) => {
+            Err(syntax_error(format!("column \"{name}\" of relation \"{}\" is an identity column", table.name.name)))
+        }
+        None => Ok(position),
+    }
 }
 
 impl Binder<'_> {
@@ -28,18 +53,36 @@ impl Binder<'_> {
         if_exists: bool,
         actions: &[Alteration],
     ) -> Result<Statement> {
-        let tag = if kind == ObjectKind::View { "ALTER VIEW" } else { "ALTER TABLE" };
+        let tag = match kind {
+            ObjectKind::View => "ALTER VIEW",
+            ObjectKind::Sequence => "ALTER SEQUENCE",
+            _ => "ALTER TABLE",
+        };
         let Some(old) = self.find_relation(name)? else {
             self.skip_or_fail(if_exists, no_such_relation(name))?;
             return Ok(self.defined(tag));
         };
         self.require_owner(old.id())?;
         let new = match &old {
-            Relation::Table(table) if kind == ObjectKind::View => return Err(wrong_kind(&table.name, "view")),
-            Relation::Table(table) => {
-                let mut table = Table::clone(table);
-                actions.iter().try_for_each(|action| self.alter_table(&mut table, action))?;
-                Relation::Table(Arc::new(table))
+            _ if kind != ObjectKind::Table && kind.noun() != old.noun() => {
+                return Err(wrong_kind(old.name(), kind.noun()));
+            }
+            Relation::Table(old) => {
+                let mut table = Table::clone(old);
+                let mut rows = RowChanges::default();
+                actions.iter().try_for_each(|action| self.alter_table(&mut table, action, &mut rows))?;
+                let cascade =
+                    actions.iter().any(|action| matches!(action, Alteration::DropColumn { cascade: true, .. }));
+                return self.reshape(tag, old.clone(), table, &rows, cascade);
+            }
+            Relation::Sequence(old) => {
+                let mut sequence = Sequence::clone(old);
+                let access = self.catalog.access(old.id).cloned();
+                actions.iter().try_for_each(|action| self.alter_relation(old.id, &mut sequence.name, action))?;
+                let leaves = sequence.name.schema != old.name.schema || access.as_ref() != self.catalog.access(old.id);
+                let is_owned = self.catalog.owner_of_sequence(old.id).is_some();
+                refuse(leaves && is_owned, "giving a column's sequence another owner or schema than its table's")?;
+                Relation::Sequence(Arc::new(sequence))
             }
             Relation::View(view) => {
                 let mut view = View::clone(view);
@@ -78,12 +121,12 @@ impl Binder<'_> {
                 self.require_on_schema(self.user(), schema, Privileges::CREATE)?;
                 name.schema.clone_from(schema);
             }
-            _ => return Err(SqlError::unsupported("altering the columns of a view")),
+            _ => return Err(SqlError::unsupported("altering the columns of anything but a table")),
         }
         Ok(())
     }
 
-    fn alter_table(&mut self, table: &mut Table, action: &Alteration) -> Result<()> {
+    fn alter_table<'s>(&mut self, table: &mut Table, action: &'s Alteration, rows: &mut RowChanges<'s>) -> Result<()> {
         let has = |name: &str| table.columns.iter().any(|column| column.name == name);
         match action {
             Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {
@@ -92,7 +135,7 @@ impl Binder<'_> {
             Alteration::AddColumn { column, if_not_exists } if has(&column.name) => {
                 self.skip_or_fail(*if_not_exists, column_exists(table, &column.name))?;
             }
-            Alteration::AddColumn { column, .. } => self.add_column_to_existing(table, column)?,
+            Alteration::AddColumn { column, .. } => self.add_column_to_existing(table, column, rows)?,
             Alteration::DropColumn { name, if_exists, .. } if !has(name) => {
                 self.skip_or_fail(*if_exists, no_such_column(table, name))?
             }
@@ -104,37 +147,106 @@ impl Binder<'_> {
                 table.columns[position].name.clone_from(new);
             }
             Alteration::SetDefault { column, default } => {
-                let position = column_position(table, column)?;
+                let position = position_unless_identity(table, column)?;
                 table.columns[position].default = self.define_default(&table.columns[position], default.as_ref())?;
             }
             Alteration::ClusterOn(index) => self.cluster_on(table, index.as_deref())?,
             Alteration::DropNotNull(column) => {
-                let position = column_position(table, column)?;
+                let position = position_unless_identity(table, column)?;
+                if table.primary_key().is_some_and(|key| key.columns.contains(&table.columns[position].number)) {
+                    let message = format!("column \"{column}\" is in a primary key");
+                    return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+                }
                 table.columns[position].not_null = false;
             }
-            Alteration::DropConstraint { name, if_exists } => {
-                match table.checks.iter().position(|check| check.name == *name) {
-                    Some(position) => drop(table.checks.remove(position)),
-                    None => {
-                        let message =
-                            format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name.name);
-                        self.skip_or_fail(*if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message))?;
-                    }
+            Alteration::SetNotNull(column) => {
+                let position = column_position(table, column)?;
+                table.columns[position].not_null = true;
+            }
+            Alteration::SetType { column, ty, second_digits, using } => {
+                self.set_type(table, column_position(table, column)?, (*ty, *second_digits), using.as_ref(), rows)?;
+            }
+            Alteration::AddIdentity(column, sequence) => {
+                self.add_sequence(table, column_position(table, column)?, sequence)?
+            }
+            Alteration::SetIdentity(column, sequence) => {
+                self.set_identity(table, column_position(table, column)?, sequence)?
+            }
+            Alteration::DropIdentity { column, if_exists } => {
+                match identity_sequence(table, column_position(table, column)?) {
+                    Ok(sequence) => table.sequences.retain(|owned| owned.sequence != sequence),
+                    Err(error) => self.skip_or_fail(*if_exists, error)?,
                 }
+            }
+            Alteration::AddConstraint(constraint) => self.add_constraint(table, constraint)?,
+            Alteration::ValidateConstraint(name) => validate_constraint(table, name)?,
+            Alteration::RenameConstraint { old, new } => rename_constraint(table, old, new)?,
+            Alteration::Redistribute { distribution, reorganize } => {
+                if let Some(given) = distribution {
+                    table.distribution = declared_distribution(table, given)?;
+                    table.has_default_distribution = false;
+                }
+                rows.reorganizes = *reorganize;
+            }
+            Alteration::DropConstraint { name, if_exists } => {
+                drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;
             }
         }
         Ok(())
     }
 
-    /// The rows that are there already read as the default's value now.
-    fn add_column_to_existing(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        refuse(!definition.checks.is_empty(), "adding a column with CHECK")?;
+    /// The rows that are there already read as the default's value now, unless each is to have its own.
+    fn add_column_to_existing(
+        &mut self,
+        table: &mut Table,
+        definition: &ColumnDefinition,
+        rows: &mut RowChanges,
+    ) -> Result<()> {
         self.add_column(table, definition)?;
-        let column = table.columns.last_mut().expect("a column was added");
-        let default = self.default_of(column)?;
-        refuse(default.is_volatile() || self.has_deferred(&default), "adding a column with a volatile default")?;
-        column.missing = self.constant(&default)?.unwrap_or(Value::Null);
-        refuse(column.not_null && column.missing.is_null(), "adding a NOT NULL column without a default")
+        let position = table.columns.len() - 1;
+        let default = self.default_in(table, &table.columns[position])?;
+        if default.is_volatile() || self.has_deferred(&default) {
+            rows.computed.insert(table.columns[position].number, None);
+        } else {
+            table.columns[position].missing = self.constant(&default)?.unwrap_or(Value::Null);
+        }
+        definition.constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint))
+    }
+
+    fn set_type<'s>(
+        &mut self,
+        table: &mut Table,
+        position: usize,
+        (ty, second_digits): (Type, Option<u8>),
+        using: Option<&'s ast::Expr>,
+        rows: &mut RowChanges<'s>,
+    ) -> Result<()> {
+        let old = table.columns[position].clone();
+        let stored = self.catalog.get(table.id).and_then(|it| it.columns().iter().find(|it| it.number == old.number));
+        let is_untouched = stored.is_some_and(|stored| stored.ty == old.ty) && !rows.computed.contains_key(&old.number);
+        refuse(!is_untouched, "altering the type of a column that the same statement has added or altered")?;
+        refuse(!self.views_reading(table, old.number).is_empty(), "altering the type of a column that a view uses")?;
+        check_column_type(ty)?;
+        let column = &mut table.columns[position];
+        (column.ty, column.second_digits) = (ty, second_digits);
+        if using.is_some() || !is_stored_alike(&old, column) {
+            rows.computed.insert(old.number, using);
+            check_partition_key_keeps_its_values(table, &old, ty)?;
+        }
+        self.default_of(&table.columns[position])?;
+        if let Some((sequence, _)) = table.identity(old.number) {
+            self.change_sequence(sequence, &SequenceClauses { ty: Some(ty), ..SequenceClauses::default() })?;
+        }
+        let key = table.keys().filter(|key| key.columns.contains(&old.number)).find_map(|index| index.key);
+        key.map_or(Ok(()), |key| prepare_key_columns(table, &[old.number], Key { kind: KeyKind::Index, ..key }))
+    }
+
+    fn views_reading(&self, table: &Table, column: ColumnNumber) -> Vec<Arc<View>> {
+        let user = |dependent: &Relation| match dependent {
+            Relation::View(view) if view.query.reads_column(table.id, column) => Some(view.clone()),
+            _ => None,
+        };
+        self.catalog.dependents(table.id).filter_map(user).collect()
     }
 
     fn drop_column(&mut self, table: &mut Table, name: &str, cascade: bool) -> Result<()> {
@@ -142,11 +254,7 @@ impl Binder<'_> {
         let number = table.columns[position].number;
         refuse(table.columns.len() == 1, "a table without columns")?;
 
-        let user = |dependent: &Relation| match dependent {
-            Relation::View(view) if view.query.reads_column(table.id, number) => Some(view.clone()),
-            _ => None,
-        };
-        let users: Vec<_> = self.catalog.dependents(table.id).filter_map(user).collect();
+        let users = self.views_reading(table, number);
         if let (Some(view), false) = (users.first(), cascade) {
             let column = format!("column {name} of table {}", table.name.name);
             return Err(SqlError::new(
@@ -158,6 +266,11 @@ impl Binder<'_> {
         }
         self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
 
+        let id = table.id;
+        let refers_to_it = |foreign: &ForeignKey| foreign.table == id && foreign.referenced.contains(&number);
+        self.drop_foreign_keys(refers_to_it, Some(id), cascade)?;
+        table.foreign_keys.retain(|foreign| !refers_to_it(foreign) && !foreign.columns.contains(&number));
+        table.sequences.retain(|owned| owned.column != number);
         table.checks.retain(|check| !check.condition.checks_column(number));
         table.indexes.retain(|index| !index.columns.contains(&number));
         // The rows stay where they are, and nothing says any longer where that is.

@@ -57,10 +57,10 @@ impl Binder<'_> {
             }
             Commented::Constraint { name, table } => {
                 let relation = relation(table)?;
-                let check = relation.checks().iter().find(|check| check.name == *name);
+                let found = relation.constraints().find(|constraint| constraint.name() == name);
                 let missing =
                     || missing(SqlState::UNDEFINED_OBJECT, &format!("constraint \"{name}\" for table"), &relation);
-                Subject::Object(relation.id(), Part::Constraint(check.ok_or_else(missing)?.id))
+                Subject::Object(relation.id(), Part::Constraint(found.ok_or_else(missing)?.id()))
             }
         })
     }

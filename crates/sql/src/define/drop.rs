@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Definition, Relation, Table, no_such_schema};
+use model::catalog::{CatalogChange, Definition, ForeignKey, Relation, Table, no_such_schema};
 use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -31,8 +31,10 @@ impl Binder<'_> {
                     relations.extend(members.map(|relation| relation.id()));
                     schemas.push(spelling);
                 }
-                ObjectKind::Table | ObjectKind::View if let Some(relation) = self.find_relation(name)? => {
-                    if relation.as_table().is_some() != (kind == ObjectKind::Table) {
+                _ if kind != ObjectKind::Schema
+                    && let Some(relation) = self.find_relation(name)? =>
+                {
+                    if relation.noun() != kind.noun() {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
                     self.require_may_drop(&relation)?;
@@ -60,6 +62,7 @@ impl Binder<'_> {
         Ok(self.defined(match kind {
             ObjectKind::Table => "DROP TABLE",
             ObjectKind::View => "DROP VIEW",
+            ObjectKind::Sequence => "DROP SEQUENCE",
             ObjectKind::Schema => "DROP SCHEMA",
         }))
     }
@@ -80,7 +83,7 @@ impl Binder<'_> {
         self.drop_expressions_naming(&dropped, cascade)
     }
 
-    fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
+    pub(super) fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
         if !cascade {
             let message = "cannot drop desired object(s) because other objects depend on them";
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
@@ -114,15 +117,49 @@ impl Binder<'_> {
                     pending.push(view.id());
                 }
                 None => {
-                    if self.catalog.get(id).is_some() {
+                    pending.pop();
+                    if let Some(relation) = self.catalog.get(id) {
+                        pending.extend(relation.owned_sequences().iter().map(|owned| owned.sequence));
                         self.change(CatalogChange::Drop(id))?;
                         dropped.insert(id);
                     }
-                    pending.pop();
                 }
             }
         }
-        self.drop_expressions_naming(&dropped, cascade)
+        self.drop_expressions_naming(&dropped, cascade)?;
+        self.drop_foreign_keys(|foreign| dropped.contains(&foreign.table), None, cascade)?;
+        self.disown_sequences(&dropped)
+    }
+
+    /// Drops the chosen foreign keys of all tables but one.
+    pub(super) fn drop_foreign_keys(
+        &mut self,
+        is_chosen: impl Fn(&ForeignKey) -> bool,
+        except: Option<ObjectId>,
+        cascade: bool,
+    ) -> Result<()> {
+        let has_some = |table: &&Arc<Table>| Some(table.id) != except && table.foreign_keys.iter().any(&is_chosen);
+        for old in self.catalog.tables().filter(has_some).cloned().collect::<Vec<_>>() {
+            self.cascade_to(&format!("a foreign key of table {}", old.name.name), cascade)?;
+            let mut new = Table::clone(&old);
+            new.foreign_keys.retain(|foreign| !is_chosen(foreign));
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(())
+    }
+
+    fn disown_sequences(&mut self, dropped: &HashSet<ObjectId>) -> Result<()> {
+        let owns_some = |table: &&Arc<Table>| table.sequences.iter().any(|owned| dropped.contains(&owned.sequence));
+        for old in self.catalog.tables().filter(owns_some).cloned().collect::<Vec<_>>() {
+            let mut new = Table::clone(&old);
+            if new.sequences.extract_if(.., |owned| dropped.contains(&owned.sequence)).any(|it| it.identity.is_some()) {
+                let message =
+                    format!("cannot drop a sequence that an identity column of table {} requires", old.name.name);
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
+            }
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(())
     }
 
     /// A default or a check depends on a relation or schema that it names as a `regclass` or `regnamespace`.

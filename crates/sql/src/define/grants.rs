@@ -3,12 +3,14 @@
 //! These take no lock, so nobody can put off a REVOKE by holding one. Of two transactions that change the grants of
 //! one object, the second to commit fails with 40001.
 
-use model::catalog::{Access, CatalogChange, DATABASE, DefaultScope, Grants, ObjectClass, Privileges, no_such_schema};
+use model::catalog::{
+    Access, CatalogChange, DATABASE, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema,
+};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
 use crate::binder::Binder;
-use crate::relation::no_such_relation;
+use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, RoleName};
 
 /// A [`Grant`] whose roles have been looked up.
@@ -76,10 +78,18 @@ impl Binder<'_> {
                 let id = |name: &Vec<String>| Ok(self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?.id());
                 names.iter().map(id).collect()
             }
-            Granted::AllRelationsIn(schemas) => {
+            Granted::Sequences(names) => {
+                let id = |name: &Vec<String>| match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
+                    Relation::Sequence(sequence) => Ok(sequence.id),
+                    other => Err(wrong_kind(other.name(), "sequence")),
+                };
+                names.iter().map(id).collect()
+            }
+            Granted::AllIn(class, schemas) => {
                 schemas.iter().try_for_each(|schema| self.require(self.schema(schema)?, Privileges::USAGE))?;
                 let members = self.catalog.relations().filter(|relation| schemas.contains(&relation.name().schema));
-                Ok(members.map(|relation| relation.id()).collect())
+                let is_of_class = |id: &ObjectId| self.catalog.access(*id).is_some_and(|access| access.class == *class);
+                Ok(members.map(|relation| relation.id()).filter(is_of_class).collect())
             }
             Granted::Schemas(names) => names.iter().map(|name| self.schema(name)).collect(),
             Granted::Database(name) if *name == self.current_database() => Ok(vec![DATABASE]),
@@ -100,7 +110,13 @@ impl Binder<'_> {
             self.notice(state, format!("no privileges {outcome} for {}", self.describe(object)));
             return Ok(());
         }
-        self.replace_access(object, |old| Access { grants: Some(edit.applied_to(old.effective_grants())), ..*old })
+        self.replace_access(object, |old| {
+            // ON TABLE may name a sequence, which has only some of a table's privileges.
+            let possible =
+                if edit.privileges == ObjectClass::Relation.privileges() { Privileges::all() } else { edit.privileges };
+            let edit = Edit { privileges: possible & old.class.privileges(), grantees: edit.grantees.clone(), ..*edit };
+            Access { grants: Some(edit.applied_to(old.effective_grants())), ..*old }
+        })
     }
 
     pub(super) fn replace_access(&mut self, object: ObjectId, edit: impl FnOnce(&Access) -> Access) -> Result<()> {

@@ -1,22 +1,20 @@
 //! CREATE INDEX, DROP INDEX and CLUSTER.
 //!
 //! An index is a promise that the table's files have Bloom filters on its columns. New files get them at once, and
-//! compaction rewrites the old ones. It changes no answer, so nothing waits for that. One index of a table may also
-//! declare the order in which compaction keeps its rows.
+//! compaction rewrites the old ones. That changes no answer, so nothing waits for it. One index of a table may also
+//! declare the order in which compaction keeps its rows. A unique one is a [key](super::keys).
 
 use std::sync::Arc;
 
-use model::catalog::{Index, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{Key, Privileges, QualifiedName, Relation, Table};
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
+use super::keys::column_numbers;
+use super::reshape::RowChanges;
 use crate::Statement;
 use crate::binder::Binder;
-use crate::column_names::column_position;
 use crate::syntax::Name;
-
-/// Leaves room for `_idx` and a number within PostgreSQL's 63 bytes.
-const MOST_STEM_BYTES: usize = 55;
 
 impl Binder<'_> {
     pub fn create_index(
@@ -25,34 +23,23 @@ impl Binder<'_> {
         if_not_exists: bool,
         table: &[String],
         columns: &[String],
+        key: Option<Key>,
     ) -> Result<Statement> {
         let old = self.table(table)?;
         self.require_owner(old.id)?;
-        let number = |name: &String| Ok(old.columns[column_position(&old, name)?].number);
-        let numbers = columns.iter().map(number).collect::<Result<_>>()?;
-        if !version::allows(FormatVersion::V2) {
+        let numbers = column_numbers(&old, columns)?;
+        if key.is_none() && !version::allows(FormatVersion::V2) {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "indexes need cluster version 2, skipping".to_owned());
             return Ok(self.defined("CREATE INDEX"));
         }
         self.require_on_schema(self.user(), &old.name.schema, Privileges::CREATE)?;
-        let is_taken = |name: &str| self.catalog.is_name_taken(&old.name.sibling(name));
-        let name = match name {
-            Some(name) if if_not_exists && is_taken(name) => {
-                self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists, skipping"));
-                return Ok(self.defined("CREATE INDEX"));
-            }
-            Some(name) => name.to_owned(),
-            None => {
-                let stem = format!("{}_{}", old.name.name, columns.join("_"));
-                let stem = format!("{}_idx", &stem[..stem.floor_char_boundary(MOST_STEM_BYTES)]);
-                let mut numbered = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
-                numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
-            }
-        };
+        if let Some(name) = name.filter(|name| if_not_exists && self.catalog.is_name_taken(&old.name.sibling(name))) {
+            self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists, skipping"));
+            return Ok(self.defined("CREATE INDEX"));
+        }
         let mut new = Table::clone(&old);
-        new.indexes.push(Index { id: self.fresh_object(), name, columns: numbers, is_clustered: false });
-        self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
-        Ok(self.defined("CREATE INDEX"))
+        self.add_index(&mut new, name, numbers, key)?;
+        self.reshape("CREATE INDEX", old, new, &RowChanges::default(), false)
     }
 
     pub fn cluster(&mut self, table: Option<&[String]>, index: Option<&str>) -> Result<Statement> {
@@ -103,6 +90,15 @@ impl Binder<'_> {
             let other_kind =
                 || SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not an index", found.name));
             let old = self.catalog.table_of_index(&found).ok_or_else(other_kind)?.clone();
+            if old.indexes.iter().any(|index| index.name == found.name && index.as_constraint().is_some()) {
+                let name = &found.name;
+                let message = format!(
+                    "cannot drop index {name} because constraint {name} on table {} requires it",
+                    old.name.name
+                );
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .hint("Drop the constraint instead."));
+            }
             let mut new = Table::clone(&old);
             new.indexes.retain(|index| index.name != found.name);
             let old = Relation::Table(old);

@@ -8,9 +8,12 @@ mod comment;
 mod drop;
 mod grants;
 mod index;
+mod keys;
 mod ownership;
 mod reject_log;
+mod reshape;
 mod roles;
+mod sequence;
 mod table;
 mod view;
 
@@ -121,6 +124,20 @@ impl Binder<'_> {
         }
         Ok(self.defined("CREATE SCHEMA"))
     }
+}
+
+/// A name made of others, such as `load_id_key`, with a number after it if need be. It fits PostgreSQL's 63 bytes.
+fn derived_name(table: &str, columns: &[String], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let columns = columns.join("_");
+    let candidate = |number: usize| {
+        let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
+        let room = expr::MAX_NAME_BYTES - suffix.len() - 1 - usize::from(!columns.is_empty());
+        // As in PostgreSQL, the longer part is cut first.
+        let columns = &columns[..columns.floor_char_boundary((room / 2).max(room.saturating_sub(table.len())))];
+        let table = &table[..table.floor_char_boundary(room - columns.len())];
+        [table, columns, &suffix].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
+    };
+    (0..).map(candidate).find(|name| !is_taken(name)).expect("numbers do not run out")
 }
 
 fn is_reserved(schema: &str) -> bool {

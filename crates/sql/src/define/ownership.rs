@@ -19,6 +19,8 @@ impl Binder<'_> {
             self.require_member_of(owner)?;
             self.require_on_schema(owner, schema, Privileges::CREATE)?;
         }
+        let sequences = self.catalog.get(relation).map(|it| it.owned_sequences().to_vec()).unwrap_or_default();
+        sequences.iter().try_for_each(|owned| self.give(owned.sequence, owner))?;
         self.give(relation, owner)
     }
 

@@ -32,7 +32,7 @@ impl Binder<'_> {
             self.create(log, None, Distribution::Random)?
         };
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
-        let is_constrained = !log.checks.is_empty() || log.columns.iter().any(|column| column.not_null);
+        let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
         let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
         let storage = log.partitioning.only_storage();
         let Some(storage) = storage.filter(|_| has_the_columns && !is_constrained && is_everywhere) else {

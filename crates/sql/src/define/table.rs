@@ -4,25 +4,36 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Bounds, CheckConstraint, Definition, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
-    Relation, Table, TableColumn,
+    Bounds, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound, Relation, Table, TableColumn,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
+use super::keys::distribution_for_keys;
+use super::sequence::clauses_of;
 use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
-    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
+    ColumnDefinition, ColumnSequence, CreateTable, DistributedBy, Including, Name, SequenceClauses, TableContent,
+    TableElement, syntax_error,
 };
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
 
 pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) -> ColumnDefinition {
-    ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() }
+    ColumnDefinition {
+        name,
+        ty,
+        second_digits,
+        not_null: false,
+        default: None,
+        sequence: None,
+        constraints: Vec::new(),
+    }
 }
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
@@ -32,6 +43,31 @@ pub(super) fn check_column_name(name: &str) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// A `regclass` holds its name, which a table would go on showing after a rename. So does an `aclitem`.
+pub(super) fn check_column_type(ty: Type) -> Result<()> {
+    let is_transient = matches!(
+        ty.element().unwrap_or(ty),
+        Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
+    );
+    crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))
+}
+
+pub(super) fn declared_distribution(table: &Table, given: &DistributedBy) -> Result<Distribution> {
+    let number = |name: &String| {
+        let column = table.columns.iter().find(|column| column.name == *name);
+        let missing = || format!("column \"{name}\" named in 'DISTRIBUTED BY' clause does not exist");
+        column.map(|column| column.number).ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, missing()))
+    };
+    Ok(match given {
+        DistributedBy::Replicated => Distribution::Replicated,
+        DistributedBy::Randomly => Distribution::Random,
+        DistributedBy::Columns(names) => {
+            check_distinct_columns(names)?;
+            Distribution::Hashed(names.iter().map(number).collect::<Result<_>>()?)
+        }
+    })
 }
 
 impl Binder<'_> {
@@ -67,10 +103,12 @@ impl Binder<'_> {
                 let table = Table { is_unlogged, ..self.table_from_elements(name, elements)? };
                 let by_first_column =
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
-                self.create(table, distribution, by_first_column)?;
+                let default = distribution_for_keys(&table).unwrap_or(by_first_column);
+                self.create(table, distribution, default)?;
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
+                self.may_write_in_with = true;
                 let mut rows = self.query(query)?;
                 if column_names.len() > rows.outputs.len() {
                     return Err(syntax_error("too many column names were specified"));
@@ -132,33 +170,31 @@ impl Binder<'_> {
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
+            foreign_keys: Vec::new(),
+            sequences: Vec::new(),
+            has_default_distribution: false,
         };
-        let mut checks = Vec::new();
+        let mut constraints = Vec::new();
         for element in elements {
             match element {
                 TableElement::Column(column) => {
                     self.add_column(&mut table, column)?;
-                    checks.extend(&column.checks);
+                    constraints.extend(&column.constraints);
                 }
-                TableElement::Check(check) => checks.push(check),
-                TableElement::Like { table: model, defaults, constraints } => {
-                    self.add_like(&mut table, model, *defaults, *constraints)?;
-                }
+                TableElement::Constraint(constraint) => constraints.push(constraint),
+                TableElement::Like(model, including) => self.add_like(&mut table, model, *including)?,
             }
         }
         if table.columns.is_empty() {
             return Err(SqlError::unsupported("a table without columns"));
         }
         check_distinct_columns(table.columns.iter().map(|column| &column.name))?;
-        for CheckDefinition { name, condition } in checks {
-            let condition = self.define_check(&table, condition)?;
-            self.add_check(&mut table, name.as_ref(), condition)?;
-        }
+        self.add_first_constraints(&mut table, constraints)?;
         Ok(table)
     }
 
     /// LIKE copies defaults and checks as they are stored, so they mean what they mean in the model.
-    fn add_like(&mut self, table: &mut Table, model: &[String], defaults: bool, constraints: bool) -> Result<()> {
+    fn add_like(&mut self, table: &mut Table, model: &[String], including: Including) -> Result<()> {
         let model = self.table_for("LIKE", model)?;
         self.require_on_rows(model.id, Privileges::SELECT);
         let mut numbers = HashMap::new();
@@ -166,23 +202,30 @@ impl Binder<'_> {
             self.add_column(table, &plain_column(column.name.clone(), column.ty, column.second_digits))?;
             let copy = table.columns.last_mut().expect("a column was added");
             copy.not_null = column.not_null;
-            copy.default = column.default.clone().filter(|_| defaults);
+            copy.default = column.default.clone().filter(|_| including.defaults);
             numbers.insert(column.number, copy.number);
+            if let Some((sequence, identity)) = model.identity(column.number).filter(|_| including.identity) {
+                let clauses = self.catalog.sequence(sequence).map(|sequence| clauses_of(sequence)).unwrap_or_default();
+                self.add_sequence(
+                    table,
+                    table.columns.len() - 1,
+                    &ColumnSequence { identity: Some(identity), clauses },
+                )?;
+            }
         }
-        for check in model.checks.iter().filter(|_| constraints) {
-            self.add_check(table, Some(&check.name), check.condition.renumbered(|number| numbers[&number]))?;
+        for check in model.checks.iter().filter(|_| including.constraints) {
+            self.add_check(table, Some(&check.name), check.condition.renumbered(|number| numbers[&number]), false)?;
+        }
+        for index in model.indexes.iter().filter(|_| including.indexes) {
+            self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), index.key)?;
         }
         Ok(())
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, checks: _ } = definition;
-        // A `regclass` holds its name, which a table would go on showing after a rename. So does an `aclitem`.
-        let is_transient = matches!(
-            ty.element().unwrap_or(ty),
-            Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
-        );
-        crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))?;
+        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, ref sequence, constraints: _ } =
+            definition;
+        check_column_type(ty)?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
             return Err(SqlError::new(
@@ -196,31 +239,7 @@ impl Binder<'_> {
         column.default = self.define_default(&column, default.as_ref())?;
         table.columns.push(column);
         table.next_column = number.next();
-        Ok(())
-    }
-
-    fn add_check(&mut self, table: &mut Table, name: Option<&String>, condition: Definition) -> Result<()> {
-        let used: Vec<_> = table.columns.iter().filter(|column| condition.checks_column(column.number)).collect();
-        let stem = match used.as_slice() {
-            [only] => format!("{}_{}_check", table.name.name, only.name),
-            _ => format!("{}_check", table.name.name),
-        };
-        let is_taken = |name: &String| table.checks.iter().any(|check| check.name == *name);
-        let name = match name {
-            Some(name) if is_taken(name) => {
-                return Err(SqlError::new(
-                    SqlState::DUPLICATE_OBJECT,
-                    format!("check constraint \"{name}\" already exists"),
-                ));
-            }
-            Some(name) => name.clone(),
-            None => {
-                let mut numbered = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
-                numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
-            }
-        };
-        table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition });
-        Ok(())
+        sequence.as_ref().map_or(Ok(()), |sequence| self.add_sequence(table, table.columns.len() - 1, sequence))
     }
 
     pub(super) fn create(
@@ -229,20 +248,9 @@ impl Binder<'_> {
         given: Option<&DistributedBy>,
         default: Distribution,
     ) -> Result<Arc<Table>> {
-        let number = |name: &String| {
-            let column = table.columns.iter().find(|column| column.name == *name);
-            let missing = || format!("column \"{name}\" named in 'DISTRIBUTED BY' clause does not exist");
-            column.map(|column| column.number).ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, missing()))
-        };
-        table.distribution = match given {
-            None => default,
-            Some(DistributedBy::Replicated) => Distribution::Replicated,
-            Some(DistributedBy::Randomly) => Distribution::Random,
-            Some(DistributedBy::Columns(names)) => {
-                check_distinct_columns(names)?;
-                Distribution::Hashed(names.iter().map(number).collect::<Result<_>>()?)
-            }
-        };
+        table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
+        table.has_default_distribution = given.is_none() && version::allows(FormatVersion::V2);
+        self.note_hints(None, &table);
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;
@@ -264,10 +272,14 @@ impl Binder<'_> {
         }));
     }
 
-    pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {
+    pub fn truncate(&mut self, names: &[Name], restarts_identity: bool) -> Result<Statement> {
         for name in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
+            for owned in old.sequences.iter().filter(|_| restarts_identity) {
+                self.require_owner(owned.sequence)?;
+                self.change_sequence(owned.sequence, &SequenceClauses { restart: Some(None), ..Default::default() })?;
+            }
             let mut new = Table::clone(&old);
             for partition in &mut new.partitioning.partitions {
                 partition.storage = StorageId(self.environment.fresh_id());

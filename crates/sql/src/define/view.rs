@@ -48,7 +48,6 @@ impl Binder<'_> {
                 self.for_stored_text().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
-            Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;
                 let new = view(old.id);
@@ -60,6 +59,7 @@ impl Binder<'_> {
                 refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
+            Some(_) => return Err(wrong_kind(&name, "view")),
         }
         Ok(self.defined("CREATE VIEW"))
     }

@@ -2,6 +2,7 @@
 //!
 //! Each definition is bound once, and each use becomes a `CteScan`. When the query that they belong to is complete,
 //! their uses have been counted: one used once takes the place of its scan, so that the planner can see through it.
+//! A definition that writes is always run, once and in full, before the rest of the statement.
 
 use expr::{Column, Expr};
 use itertools::Itertools;
@@ -21,12 +22,17 @@ fn invalid_recursion(name: &str, problem: &str) -> SqlError {
     )
 }
 
+pub(super) fn misplaced_write() -> SqlError {
+    SqlError::unsupported("a data-modifying statement in any WITH but that of the whole statement")
+}
+
 impl Binder<'_> {
     pub fn with_ctes(
         &mut self,
         with: Option<&ast::With>,
         bind: impl FnOnce(&mut Self) -> Result<Rows>,
     ) -> Result<Rows> {
+        let may_write = std::mem::take(&mut self.may_write_in_with);
         let Some(ast::With { recursive, ctes }) = with else { return bind(self) };
         if let Some(name) = ctes.iter().map(|cte| &cte.alias.name).duplicates().next() {
             let message = format!("WITH query name \"{name}\" specified more than once");
@@ -39,7 +45,13 @@ impl Binder<'_> {
         let mut definitions = Vec::new();
         for ast::Cte { alias, query, materialized } in ctes {
             self.count_join()?;
-            let rows = if *recursive { self.recursive_definition(alias, query) } else { self.query(query) }?;
+            let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
+            let rows = match write {
+                Some(write) if may_write => self.write_in_with(write),
+                Some(_) => Err(misplaced_write()),
+                None if *recursive => self.recursive_definition(alias, query),
+                None => self.query(query),
+            }?;
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
             plan.visit(&mut |node| {
@@ -50,14 +62,16 @@ impl Binder<'_> {
                 }
             });
             let id = self.columns.add_cte();
-            self.declare_cte(&alias.name, Ok((id, fields)));
-            definitions.push((id, plan, *materialized));
+            let returns_rows = write.is_none_or(|write| write.returning.is_some());
+            self.declare_cte(&alias.name, returns_rows.then_some((id, fields)).ok_or(NotYet::ReturnsNothing));
+            definitions.push((id, plan, *materialized, write.is_some()));
         }
         let mut rows = bind(self)?;
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
         self.ctes.truncate(in_scope);
-        for (id, definition, materialized) in definitions.into_iter().rev() {
+        for (id, definition, materialized, writes) in definitions.into_iter().rev() {
             match count_scans(&rows.plan, id) {
+                _ if writes => rows.plan = rows.plan.after(id, definition),
                 0 => {}
                 1 if !materialized && !definition.is_volatile() => inline(&mut rows.plan, id, definition),
                 _ => share(&mut rows.plan, id, definition),
@@ -76,6 +90,10 @@ impl Binder<'_> {
         let (id, defined) = cte.rows.clone().map_err(|reason| match reason {
             NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
             NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
+            NotYet::ReturnsNothing => {
+                let message = format!("WITH query \"{name}\" does not have a RETURNING clause");
+                SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            }
         })?;
         let mut columns = Vec::new();
         let mut fields = Vec::new();
@@ -261,6 +279,6 @@ fn share(body: &mut Logical, cte: CteId, definition: Logical) {
         | Logical::Limit { input, .. }
         | Logical::Aggregate { input, .. } => share(input, cte, definition),
         writer if writer.writes() => share(writer.inputs_mut().remove(0), cte, definition),
-        _ => *body = Logical::With { cte, definition: Box::new(definition), body: Box::new(body.take()) },
+        _ => *body = body.take().after(cte, definition),
     }
 }

@@ -7,8 +7,9 @@ use std::collections::HashSet;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::{Itertools, izip};
+use model::catalog::Timing;
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{Logical, ScanColumn};
 
 use super::ordering::Targets;
 use crate::binder::Binder;
@@ -241,6 +242,9 @@ impl Binder<'_> {
         let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::key_of(key.clone()))).collect();
         let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
+        let dependent = if sets.len() == 1 { self.determined_by(&keys, &plan) } else { Vec::new() };
+        let any_value = |column: Column| (column.into(), self.any_value(column.into(), &mut aggregates).into());
+        let mut replacements: Vec<_> = dependent.into_iter().map(any_value).collect();
         let is_degenerate = keys.is_empty() && aggregates.is_empty();
         let plan = if is_degenerate && self.may_discard(&plan) { Logical::unit() } else { plan.extend(computed) };
 
@@ -258,7 +262,6 @@ impl Binder<'_> {
             )
         };
         lost.retain(|id| outputs.iter().all(|output| output.id != *id));
-        let mut replacements = Vec::new();
         for (column, args) in groupings {
             replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
         }
@@ -289,6 +292,28 @@ impl Binder<'_> {
             }
         }
         Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, replacements, lost }))
+    }
+
+    /// The other columns that are used of each table whose primary key is among the keys. A hint proves nothing.
+    fn determined_by(&self, keys: &[Expr], plan: &Logical) -> Vec<Column> {
+        let mut determined = Vec::new();
+        plan.visit(&mut |node| {
+            let Logical::Scan(scan) = node else { return };
+            let table = &scan.table;
+            let primary = table.primary_key().filter(|key| table.enforces(key) && key.timing() == Timing::Immediate);
+            let Some(primary) = primary else { return };
+            let is_key = |column: &Column| keys.contains(&(*column).into());
+            let is_grouped = |number| {
+                let is_it = |source: &ScanColumn| matches!(source, ScanColumn::Stored(it) if it.number == number);
+                scan.columns.iter().any(|(column, source)| is_it(source) && is_key(column))
+            };
+            if primary.columns.iter().copied().all(is_grouped) {
+                let others = scan.columns.iter().map(|(column, _)| *column).filter(|column| !is_key(column));
+                determined.extend(others.filter(|column| self.usage.columns.contains(&column.id)));
+            }
+        });
+        determined.retain(|column| plan.outputs().contains(column));
+        determined
     }
 
     /// Without keys or aggregates, the groups do not depend on the input, and PostgreSQL does not run it. We keep it

@@ -99,7 +99,13 @@ impl Binder<'_> {
         Ok(Using { condition: Expr::all(equalities), equal, merged, computed, rest: rest.cloned().collect() })
     }
 
-    fn plan_join(&mut self, left: Logical, right: Logical, preserved: Preserved, condition: Expr) -> Result<Logical> {
+    pub fn plan_join(
+        &mut self,
+        left: Logical,
+        right: Logical,
+        preserved: Preserved,
+        condition: Expr,
+    ) -> Result<Logical> {
         let (kind, mut left, mut right) = match preserved {
             Preserved::Neither => (JoinKind::Inner, left, right),
             Preserved::Left => (JoinKind::Left, left, right),

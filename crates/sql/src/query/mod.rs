@@ -50,6 +50,7 @@ impl Binder<'_> {
             ast::Body::Select(select) => return self.select(select, ordering),
             ast::Body::SetOperations(first, operations) => self.set_operations(first, operations)?,
             ast::Body::Values(values) => self.values(values)?,
+            ast::Body::Write(_) => return Err(cte::misplaced_write()),
         };
         if ordering.is_empty() {
             return Ok(rows);

@@ -298,7 +298,7 @@ impl Binder<'_> {
         self.constant(count)?.map(|value: Value| value.as_int().map(unsigned).transpose()).transpose()
     }
 
-    pub(super) fn number_rows(
+    pub fn number_rows(
         &mut self,
         plan: Logical,
         function: WindowFunction,

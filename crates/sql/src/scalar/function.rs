@@ -106,10 +106,11 @@ impl Binder<'_> {
             ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [_]) => {
                 return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
             }
+            ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             _ => {}
         }
         if !expr::has_function(name)
-            && args.iter().all(|arg| arg.columns().is_empty())
+            && args.iter().all(|arg| arg.columns().is_empty() && !crate::sequence_functions::uses_sequence(arg))
             && let Some(value) = self.session_function(name, &args)?
         {
             return Ok(value);

@@ -23,7 +23,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn check_subquery_is_allowed(&mut self) -> Result<()> {
-        if let clause @ (Clause::Check | Clause::Default | Clause::Argument) = self.level().clause {
+        if let clause @ (Clause::Check | Clause::Default | Clause::Argument | Clause::Transform) = self.level().clause {
             return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
         }
         self.count_join()

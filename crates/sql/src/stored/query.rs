@@ -35,6 +35,7 @@ impl Writer {
                     w.list(rows, ", ", |w, row| w.between("(", ")", |w| w.exprs(row)))?;
                 }
                 Body::SetOperations(first, operations) => w.set_operations(first, operations, names)?,
+                Body::Write(_) => return Err(model::SqlError::internal("a write was bound as part of a view")),
             }
             w.ordering(ordering)
         })

@@ -5,5 +5,7 @@ use crate::command::{DistributedBy, RejectClause};
 #[derive(Default)]
 pub(super) struct Extensions {
     pub distribution: Option<DistributedBy>,
+    /// Present if ALTER TABLE sets the distribution or REORGANIZE.
+    pub reorganize: Option<bool>,
     pub rejects: Option<RejectClause>,
 }

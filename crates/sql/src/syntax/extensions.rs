@@ -45,8 +45,8 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     (Kind::CreateTable, Place::Column, "encoding (", storage_options),
     (Kind::CreateTable, Place::Top, "partition by", refuse),
     (Kind::AlterTable, Place::Column, "encoding (", storage_options),
-    (Kind::AlterTable, Place::Top, "set distributed", refuse),
-    (Kind::AlterTable, Place::Top, "set with (", refuse),
+    (Kind::AlterTable, Place::Top, "set distributed", redistribution),
+    (Kind::AlterTable, Place::Top, "set with (", redistribution),
     (Kind::AlterTable, Place::Top, "expand table", refuse),
     (Kind::AlterTable, Place::Top, "exchange partition", refuse),
     (Kind::AlterTable, Place::Top, "split partition", refuse),
@@ -105,6 +105,13 @@ pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
         }
     }
     text.remove(&taken);
+    if extensions.reorganize.is_some() {
+        // PostgreSQL's ALTER TABLE needs an action.
+        let end = text.tokens.iter().rfind(|token| !token.is_semicolon()).map_or(0, |token| token.range().end);
+        let sql = format!("{} SET LOGGED", &text.sql[..end]);
+        let (sql, tokens) = grammar::scan(&sql)?;
+        *text = Text { sql: sql.into_owned().into(), tokens };
+    }
     Ok(extensions)
 }
 
@@ -150,6 +157,28 @@ fn distribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> 
         DistributedBy::Columns(reader.list(column)?)
     });
     if reader.text.has_words(reader.position, "partition by") { Ok(()) } else { reader.expect_end() }
+}
+
+/// `SET [WITH (REORGANIZE = ...)] [DISTRIBUTED ...]`.
+fn redistribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
+    reader.expect("set")?;
+    extensions.reorganize = Some(false);
+    if reader.eat("with (") {
+        let is_reorganize = reader.eat("reorganize =");
+        crate::refusal::refuse(!is_reorganize, "SET WITH anything but REORGANIZE")?;
+        let value = reader.next()?;
+        extensions.reorganize = match reader.text.sql[value.range()].trim_matches('\'').to_lowercase().as_str() {
+            "true" => Some(true),
+            "false" => Some(false),
+            _ => return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "REORGANIZE must be true or false")),
+        };
+        reader.expect(")")?;
+    }
+    if reader.text.has_words(reader.position, "distributed") {
+        distribution(reader, extensions)
+    } else {
+        reader.expect_end()
+    }
 }
 
 /// `WITH (...)` or `ENCODING (...)`.

@@ -1,14 +1,10 @@
-//! The views of things that Ledgerline does not have, such as keys and sequences.
+//! The views of things that Ledgerline does not have, such as domains and triggers.
 
 use crate::relation::empty_relations;
 use crate::{Module, Snapshot};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: empty_relations! {
-        information_schema.constraint_table_usage(13100) {
-            table_catalog: Name, table_schema: Name, table_name: Name, constraint_catalog: Name,
-            constraint_schema: Name, constraint_name: Name,
-        }
         information_schema.domains(13101) {
             domain_catalog: Name, domain_schema: Name, domain_name: Name, data_type: Varchar(None),
             character_maximum_length: Int4, character_octet_length: Int4, character_set_catalog: Name,
@@ -17,11 +13,6 @@ pub const MODULE: Module<Snapshot> = Module {
             datetime_precision: Int4, interval_type: Varchar(None), interval_precision: Int4,
             domain_default: Varchar(None), udt_catalog: Name, udt_schema: Name, udt_name: Name, scope_catalog: Name,
             scope_schema: Name, scope_name: Name, maximum_cardinality: Int4, dtd_identifier: Name,
-        }
-        information_schema.key_column_usage(13102) {
-            constraint_catalog: Name, constraint_schema: Name, constraint_name: Name, table_catalog: Name,
-            table_schema: Name, table_name: Name, column_name: Name, ordinal_position: Int4,
-            position_in_unique_constraint: Int4,
         }
         information_schema.parameters(13103) {
             specific_catalog: Name, specific_schema: Name, specific_name: Name, ordinal_position: Int4,
@@ -32,11 +23,6 @@ pub const MODULE: Module<Snapshot> = Module {
             numeric_scale: Int4, datetime_precision: Int4, interval_type: Varchar(None), interval_precision: Int4,
             udt_catalog: Name, udt_schema: Name, udt_name: Name, scope_catalog: Name, scope_schema: Name,
             scope_name: Name, maximum_cardinality: Int4, dtd_identifier: Name, parameter_default: Varchar(None),
-        }
-        information_schema.referential_constraints(13104) {
-            constraint_catalog: Name, constraint_schema: Name, constraint_name: Name, unique_constraint_catalog: Name,
-            unique_constraint_schema: Name, unique_constraint_name: Name, match_option: Varchar(None),
-            update_rule: Varchar(None), delete_rule: Varchar(None),
         }
         information_schema.routines(13105) {
             specific_catalog: Name, specific_schema: Name, specific_name: Name, routine_catalog: Name,
@@ -64,12 +50,6 @@ pub const MODULE: Module<Snapshot> = Module {
             result_cast_interval_precision: Int4, result_cast_type_udt_catalog: Name, result_cast_type_udt_schema: Name,
             result_cast_type_udt_name: Name, result_cast_scope_catalog: Name, result_cast_scope_schema: Name,
             result_cast_scope_name: Name, result_cast_maximum_cardinality: Int4, result_cast_dtd_identifier: Name,
-        }
-        information_schema.sequences(13106) {
-            sequence_catalog: Name, sequence_schema: Name, sequence_name: Name, data_type: Varchar(None),
-            numeric_precision: Int4, numeric_precision_radix: Int4, numeric_scale: Int4, start_value: Varchar(None),
-            minimum_value: Varchar(None), maximum_value: Varchar(None), increment: Varchar(None),
-            cycle_option: Varchar(None),
         }
         information_schema.triggers(13107) {
             trigger_catalog: Name, trigger_schema: Name, trigger_name: Name, event_manipulation: Varchar(None),

@@ -1,69 +1,181 @@
-//! Constraints. To the standard, NOT NULL is a CHECK like any other.
+//! Constraints. To the standard, NOT NULL is a CHECK like any other. `enforced` tells a key from a hint.
 
-use model::catalog::{Privileges, Relation};
+use model::ColumnNumber;
+use model::catalog::{Constraint, ForeignKey, KeyKind, Privileges, Relation, TableColumn, Timing};
 
-use super::System;
-use crate::pg_catalog::check_clause;
-use crate::snapshot::checks;
-use crate::{Module, NULL, Snapshot, relation};
+use super::{COLUMN_PRIVILEGES, System, yes_or_no};
+use crate::pg_catalog::{check_clause, referenced_key};
+use crate::snapshot::constraints;
+use crate::{Module, Snapshot, relation};
 
-pub const MODULE: Module<Snapshot> =
-    Module { relations: &[TABLE_CONSTRAINTS, CHECK_CONSTRAINTS, CONSTRAINT_COLUMN_USAGE], functions: &[] };
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[
+        TABLE_CONSTRAINTS,
+        CHECK_CONSTRAINTS,
+        CONSTRAINT_COLUMN_USAGE,
+        CONSTRAINT_TABLE_USAGE,
+        KEY_COLUMN_USAGE,
+        REFERENTIAL_CONSTRAINTS,
+    ],
+    functions: &[],
+};
 
-struct Constraint<'a> {
+struct Listed<'a> {
     table: &'a Relation,
     name: String,
-    clause: String,
+    /// None for NOT NULL.
+    constraint: Option<Constraint<'a>>,
+    /// Only a check has one.
+    clause: Option<String>,
 }
 
-fn constraints<'a>(snapshot: &'a Snapshot, table: &'a Relation) -> impl Iterator<Item = Constraint<'a>> + use<'a> {
+impl Listed<'_> {
+    fn timing(&self) -> Timing {
+        self.constraint.map_or(Timing::Immediate, Constraint::timing)
+    }
+}
+
+fn listed<'a>(snapshot: &'a Snapshot, table: &'a Relation) -> impl Iterator<Item = Listed<'a>> + use<'a> {
     let schema = snapshot.schema_of(table).unwrap_or_default();
-    let written = table
-        .checks()
-        .iter()
-        .map(move |check| (check.name.clone(), check_clause(snapshot, table, check, false).unwrap_or_default()));
-    let not_null = table.columns().iter().filter(|column| column.not_null).map(move |column| {
-        (format!("{schema}_{}_{}_not_null", table.id(), column.number), format!("{} IS NOT NULL", column.name))
+    let written = table.constraints().map(move |constraint| {
+        let clause =
+            if let Constraint::Check(check) = constraint { check_clause(snapshot, table, check, false) } else { None };
+        Listed { table, name: constraint.name().to_owned(), constraint: Some(constraint), clause }
     });
-    written.chain(not_null).map(move |(name, clause)| Constraint { table, name, clause })
+    let not_null = table.columns().iter().filter(|column| column.not_null).map(move |column| {
+        let name = format!("{schema}_{}_{}_not_null", table.id(), column.number);
+        Listed { table, name, constraint: None, clause: Some(format!("{} IS NOT NULL", column.name)) }
+    });
+    written.chain(not_null)
 }
 
 const TABLE_CONSTRAINTS: System = relation!(information_schema.table_constraints(13010), |snapshot|
-    for constraint in snapshot.relations_with(!Privileges::SELECT).flat_map(|table| constraints(snapshot, table)) => {
+    for listed in snapshot.relations_with(!Privileges::SELECT).flat_map(|table| listed(snapshot, table)) => {
         constraint_catalog: Name = &snapshot.asker.database,
-        constraint_schema: Name = &constraint.table.name().schema,
-        constraint_name: Name = &constraint.name,
+        constraint_schema: Name = &listed.table.name().schema,
+        constraint_name: Name = &listed.name,
         table_catalog: Name = &snapshot.asker.database,
-        table_schema: Name = &constraint.table.name().schema,
-        table_name: Name = &constraint.table.name().name,
-        constraint_type: Varchar(None) = "CHECK",
-        is_deferrable: Varchar(None) = "NO",
-        initially_deferred: Varchar(None) = "NO",
-        enforced: Varchar(None) = "YES",
-        nulls_distinct: Varchar(None) = NULL,
+        table_schema: Name = &listed.table.name().schema,
+        table_name: Name = &listed.table.name().name,
+        constraint_type: Varchar(None) = match listed.constraint {
+            Some(Constraint::Key(_, key)) if key.kind == KeyKind::Primary => "PRIMARY KEY",
+            Some(Constraint::Key(..)) => "UNIQUE",
+            Some(Constraint::Foreign(_)) => "FOREIGN KEY",
+            _ => "CHECK",
+        },
+        is_deferrable: Varchar(None) = yes_or_no(listed.timing() != Timing::Immediate),
+        initially_deferred: Varchar(None) = yes_or_no(listed.timing() == Timing::Deferred),
+        enforced: Varchar(None) = yes_or_no(match listed.constraint {
+            Some(Constraint::Key(index, _)) => listed.table.as_table().is_some_and(|table| table.enforces(index)),
+            Some(Constraint::Foreign(_)) => false,
+            _ => true,
+        }),
+        nulls_distinct: Varchar(None) = match listed.constraint {
+            Some(Constraint::Key(_, key)) if key.kind == KeyKind::Unique => Some(yes_or_no(!key.nulls_are_equal)),
+            _ => None,
+        },
     }
 );
 
 const CHECK_CONSTRAINTS: System = relation!(information_schema.check_constraints(13011), |snapshot|
-    for constraint in snapshot.owned_relations().flat_map(|table| constraints(snapshot, table)) => {
+    for listed in snapshot.owned_relations().flat_map(|table| listed(snapshot, table)).filter(|it| it.clause.is_some()) => {
         constraint_catalog: Name = &snapshot.asker.database,
-        constraint_schema: Name = &constraint.table.name().schema,
-        constraint_name: Name = &constraint.name,
-        check_clause: Varchar(None) = &constraint.clause,
+        constraint_schema: Name = &listed.table.name().schema,
+        constraint_name: Name = &listed.name,
+        check_clause: Varchar(None) = listed.clause.as_ref(),
     }
 );
 
+/// A constraint, with the table and the columns that it uses. Those of a foreign key are the ones that it refers to.
+#[derive(Clone, Copy)]
+struct Use<'a> {
+    table: &'a Relation,
+    constraint: Constraint<'a>,
+    used: &'a Relation,
+}
+
+fn uses(snapshot: &Snapshot) -> impl Iterator<Item = Use<'_>> {
+    let with_used = |(table, constraint)| {
+        let used =
+            if let Constraint::Foreign(foreign) = constraint { snapshot.catalog.get(foreign.table)? } else { table };
+        snapshot.acts_as(snapshot.owner(used.id())).then_some(Use { table, constraint, used })
+    };
+    constraints(snapshot.catalog.relations()).filter_map(with_used)
+}
+
+/// Each with its position in the list, from 1.
+fn numbered(table: &Relation, numbers: Vec<ColumnNumber>) -> impl Iterator<Item = (usize, &TableColumn)> {
+    let column = |number| table.columns().iter().find(|column| column.number == number);
+    (1..).zip(numbers.into_iter().filter_map(column))
+}
+
 const CONSTRAINT_COLUMN_USAGE: System = relation!(information_schema.constraint_column_usage(13012), |snapshot|
-    for (table, check, column) in checks(snapshot.owned_relations()).flat_map(|(table, check)| {
-        let checked = table.columns().iter().filter(|column| check.condition.checks_column(column.number));
-        checked.map(move |column| (table, check, column))
+    for (it, column) in uses(snapshot).flat_map(|it| {
+        let numbers = match it.constraint {
+            Constraint::Foreign(foreign) => foreign.referenced.clone(),
+            other => other.columns(it.table.columns()),
+        };
+        numbered(it.used, numbers).map(move |(_, column)| (it, column))
     }) => {
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &it.used.name().schema,
+        table_name: Name = &it.used.name().name,
+        column_name: Name = &column.name,
+        constraint_catalog: Name = &snapshot.asker.database,
+        constraint_schema: Name = &it.table.name().schema,
+        constraint_name: Name = it.constraint.name(),
+    }
+);
+
+const CONSTRAINT_TABLE_USAGE: System = relation!(information_schema.constraint_table_usage(13100), |snapshot|
+    for it in uses(snapshot).filter(|it| !matches!(it.constraint, Constraint::Check(_))) => {
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &it.used.name().schema,
+        table_name: Name = &it.used.name().name,
+        constraint_catalog: Name = &snapshot.asker.database,
+        constraint_schema: Name = &it.table.name().schema,
+        constraint_name: Name = it.constraint.name(),
+    }
+);
+
+/// Where the column that the one at this position refers to is in the referenced key.
+fn position_in_key(snapshot: &Snapshot, constraint: Constraint, position: usize) -> Option<usize> {
+    let Constraint::Foreign(foreign) = constraint else { return None };
+    let (_, key) = referenced_key(snapshot, foreign)?;
+    Some(key.columns.iter().position(|column| *column == foreign.referenced[position - 1])? + 1)
+}
+
+const KEY_COLUMN_USAGE: System = relation!(information_schema.key_column_usage(13102), |snapshot|
+    for &(table, constraint, (position, column)) in constraints(snapshot.relations_with(COLUMN_PRIVILEGES))
+        .filter(|(_, constraint)| !matches!(constraint, Constraint::Check(_)))
+        .flat_map(|(table, key)| numbered(table, key.columns(&[])).map(move |column| (table, key, column))) => {
+        constraint_catalog: Name = &snapshot.asker.database,
+        constraint_schema: Name = &table.name().schema,
+        constraint_name: Name = constraint.name(),
         table_catalog: Name = &snapshot.asker.database,
         table_schema: Name = &table.name().schema,
         table_name: Name = &table.name().name,
         column_name: Name = &column.name,
+        ordinal_position: Int4 = position,
+        position_in_unique_constraint: Int4 = position_in_key(snapshot, constraint, position),
+    }
+);
+
+fn foreign_keys(table: &Relation) -> impl Iterator<Item = (&Relation, &ForeignKey)> {
+    table.as_table().into_iter().flat_map(|it| &it.foreign_keys).map(move |foreign| (table, foreign))
+}
+
+const REFERENTIAL_CONSTRAINTS: System = relation!(information_schema.referential_constraints(13104), |snapshot|
+    for (table, foreign, key) in snapshot.relations_with(!Privileges::SELECT).flat_map(foreign_keys)
+        .map(|(table, foreign)| (table, foreign, referenced_key(snapshot, foreign))) => {
         constraint_catalog: Name = &snapshot.asker.database,
         constraint_schema: Name = &table.name().schema,
-        constraint_name: Name = &check.name,
+        constraint_name: Name = &foreign.name,
+        unique_constraint_catalog: Name = key.map(|_| &snapshot.asker.database),
+        unique_constraint_schema: Name = key.map(|(table, _)| &table.name().schema),
+        unique_constraint_name: Name = key.map(|(_, key)| &key.name),
+        match_option: Varchar(None) = if foreign.options.is_match_full { "FULL" } else { "NONE" },
+        update_rule: Varchar(None) = foreign.options.on_update.sql(),
+        delete_rule: Varchar(None) = foreign.options.on_delete.sql(),
     }
 );

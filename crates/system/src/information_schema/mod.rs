@@ -25,8 +25,13 @@ fn yes_or_no(truth: bool) -> &'static str {
 }
 
 impl Snapshot {
-    /// Those that the asker owns, or has any of these privileges on.
+    /// The tables and views that the asker owns, or has any of these privileges on.
     fn relations_with(&self, privileges: Privileges) -> impl Iterator<Item = &Relation> {
+        self.objects_with(privileges).filter(|relation| relation.as_sequence().is_none())
+    }
+
+    /// The same, with the sequences.
+    fn objects_with(&self, privileges: Privileges) -> impl Iterator<Item = &Relation> {
         self.relations().filter(move |relation| {
             !self.is_others_temp_schema(&relation.name().schema)
                 && (self.privileges(relation.id()).intersects(privileges) || self.acts_as(self.owner(relation.id())))

@@ -40,7 +40,8 @@ fn grants(snapshot: &Snapshot, with_public: bool) -> impl Iterator<Item = Grant<
         };
         Some(access.effective_grants().iter().flat_map(split).collect::<Vec<_>>())
     };
-    snapshot.catalog.relations().filter_map(of_table).flatten().filter(move |grant| {
+    let tables = snapshot.catalog.relations().filter(|relation| relation.as_sequence().is_none());
+    tables.filter_map(of_table).flatten().filter(move |grant| {
         with_public && grant.grantee == RoleId::PUBLIC
             || snapshot.acts_as(grant.grantor)
             || snapshot.acts_as(grant.grantee)

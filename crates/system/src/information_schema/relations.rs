@@ -1,7 +1,7 @@
-//! Schemas, tables, views and columns.
+//! Schemas, tables, views, sequences and columns.
 
 use model::Type;
-use model::catalog::{Privileges, Relation, TableColumn, View};
+use model::catalog::{Identity, Privileges, Relation, SequenceOptions, TableColumn, View};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
@@ -10,7 +10,7 @@ use crate::snapshot::columns;
 use crate::{Module, NULL, Snapshot, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
-    relations: &[CATALOG_NAME, CHARACTER_SETS, SCHEMATA, TABLES, VIEWS, VIEW_TABLE_USAGE, COLUMNS],
+    relations: &[CATALOG_NAME, CHARACTER_SETS, SCHEMATA, TABLES, VIEWS, VIEW_TABLE_USAGE, SEQUENCES, COLUMNS],
     functions: &[],
 };
 
@@ -144,6 +144,30 @@ fn second_digits(column: &TableColumn) -> Option<u8> {
     }
 }
 
+const SEQUENCES: System = relation!(information_schema.sequences(13106), |snapshot|
+    for sequence in snapshot.objects_with(Privileges::all()).filter_map(Relation::as_sequence).filter(|sequence| {
+        snapshot.catalog.owner_of_sequence(sequence.id).is_none_or(|(_, owned)| owned.identity.is_none())
+    }) => {
+        sequence_catalog: Name = &snapshot.asker.database,
+        sequence_schema: Name = &sequence.name.schema,
+        sequence_name: Name = &sequence.name.name,
+        data_type: Varchar(None) = spell_type(sequence.options.ty, None),
+        numeric_precision: Int4 = digits(sequence.options.ty).precision,
+        numeric_precision_radix: Int4 = digits(sequence.options.ty).radix,
+        numeric_scale: Int4 = digits(sequence.options.ty).scale,
+        start_value: Varchar(None) = sequence.options.start.to_string(),
+        minimum_value: Varchar(None) = sequence.options.min.to_string(),
+        maximum_value: Varchar(None) = sequence.options.max.to_string(),
+        increment: Varchar(None) = sequence.options.increment.to_string(),
+        cycle_option: Varchar(None) = yes_or_no(sequence.options.cycles),
+    }
+);
+
+fn identity(snapshot: &Snapshot, relation: &Relation, column: &TableColumn) -> Option<(Identity, SequenceOptions)> {
+    let (sequence, identity) = relation.as_table()?.identity(column.number)?;
+    Some((identity, snapshot.catalog.sequence(sequence)?.options))
+}
+
 const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
     for (relation, column) in columns(snapshot.relations_with(COLUMN_PRIVILEGES)) => {
         table_catalog: Name = &snapshot.asker.database,
@@ -180,13 +204,14 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         maximum_cardinality: Int4 = NULL,
         dtd_identifier: Name = column.number.to_string(),
         is_self_referencing: Varchar(None) = "NO",
-        is_identity: Varchar(None) = "NO",
-        identity_generation: Varchar(None) = NULL,
-        identity_start: Varchar(None) = NULL,
-        identity_increment: Varchar(None) = NULL,
-        identity_maximum: Varchar(None) = NULL,
-        identity_minimum: Varchar(None) = NULL,
-        identity_cycle: Varchar(None) = "NO",
+        is_identity: Varchar(None) = yes_or_no(identity(snapshot, relation, column).is_some()),
+        identity_generation: Varchar(None) =
+            identity(snapshot, relation, column).map(|(when, _)| if when == Identity::Always { "ALWAYS" } else { "BY DEFAULT" }),
+        identity_start: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.start.to_string()),
+        identity_increment: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.increment.to_string()),
+        identity_maximum: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.max.to_string()),
+        identity_minimum: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.min.to_string()),
+        identity_cycle: Varchar(None) = yes_or_no(identity(snapshot, relation, column).is_some_and(|(_, it)| it.cycles)),
         is_generated: Varchar(None) = "NEVER",
         generation_expression: Varchar(None) = NULL,
         is_updatable: Varchar(None) = yes_or_no(relation.as_table().is_some()),

@@ -88,15 +88,6 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_rules(12023) {
             schemaname: Name, tablename: Name, rulename: Name, definition: Text,
         }
-        pg_catalog.pg_sequence(2224) {
-            seqrelid: Oid, seqtypid: Oid, seqstart: Int8, seqincrement: Int8, seqmax: Int8, seqmin: Int8,
-            seqcache: Int8, seqcycle: Bool,
-        }
-        pg_catalog.pg_sequences(12048) {
-            schemaname: Name, sequencename: Name, sequenceowner: Name, data_type: Reg(Registry::Type),
-            start_value: Int8, min_value: Int8, max_value: Int8, increment_by: Int8, cycle: Bool, cache_size: Int8,
-            last_value: Int8,
-        }
         pg_catalog.pg_statistic_ext(3381) {
             oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,
             stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: NodeTree,

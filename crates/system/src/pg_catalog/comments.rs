@@ -3,8 +3,9 @@
 use model::catalog::{DATABASE, Part, Subject};
 use model::{ColumnNumber, ObjectId, Result, RoleId, Type, Value};
 
+use super::constraints::PG_CONSTRAINT;
 use super::database::PG_DATABASE;
-use super::relations::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE};
+use super::relations::{PG_CLASS, PG_NAMESPACE};
 use super::roles::PG_AUTHID;
 use crate::{Args, IntoValue, Module, Snapshot, function, relation};
 

@@ -2,7 +2,7 @@
 
 use expr::quote_identifier;
 use model::Type::{Bool, Int4, Int8, Oid, Text};
-use model::catalog::{CheckConstraint, Definition, Distribution, Relation, Table};
+use model::catalog::{Definition, Distribution, Relation, Table};
 use model::{ObjectId, Registry, Result, Value};
 
 use crate::listing::as_users_view;
@@ -16,8 +16,6 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_get_viewdef", &[Oid, Int4], Text, view),
         function("pg_get_viewdef", &[Text], Text, view),
         function("pg_get_viewdef", &[Text, Bool], Text, view),
-        function("pg_get_constraintdef", &[Oid], Text, constraint),
-        function("pg_get_constraintdef", &[Oid, Bool], Text, constraint),
         function("pg_get_expr", &[Text, Oid], Text, respelled),
         function("pg_get_expr", &[Text, Oid, Bool], Text, respelled),
         function("pg_get_table_distributedby", &[Oid], Text, |snapshot, args| {
@@ -39,10 +37,6 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_get_partition_constraintdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef_columns", &[Oid], Text, nothing),
-        function("pg_get_serial_sequence", &[Text, Text], Text, |snapshot, args| {
-            let table = snapshot.relation(snapshot.relation_argument(args, 0)?);
-            table.map_or(Ok(()), |table| super::privileges::require_column(table, args.text(1))).map(|()| NULL)
-        }),
         function("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into_value())),
     ],
 };
@@ -97,15 +91,6 @@ fn rule(snapshot: &Snapshot, args: Args) -> Result<Value> {
         Some(format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"))
     };
     Ok(snapshot.catalog.get(args.object(0)).and_then(spell).into_value())
-}
-
-fn constraint(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let spell = |(table, check)| Some(format!("CHECK {}", check_clause(snapshot, table, check, args.is_true(1))?));
-    Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
-}
-
-pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
-    Some(format!("({})", expression(snapshot, table, &check.condition, is_pretty)?))
 }
 
 fn distributed_by(table: &Table) -> String {

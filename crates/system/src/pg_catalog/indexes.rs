@@ -2,7 +2,7 @@
 
 use expr::quote_identifier;
 use model::Type::{self, Bool, Int4, Oid, Text};
-use model::catalog::{Index, Relation};
+use model::catalog::{Index, Relation, Timing};
 use model::{Result, Value};
 
 use super::NO_OID;
@@ -24,11 +24,11 @@ const PG_INDEX: System = relation!(pg_catalog.pg_index(2610), |snapshot|
         indrelid: Oid = table.id(),
         indnatts: Int2 = index.columns.len(),
         indnkeyatts: Int2 = index.columns.len(),
-        indisunique: Bool = false,
-        indnullsnotdistinct: Bool = false,
-        indisprimary: Bool = false,
+        indisunique: Bool = index.key.is_some(),
+        indnullsnotdistinct: Bool = index.nulls_are_equal(),
+        indisprimary: Bool = index.is_primary(),
         indisexclusion: Bool = false,
-        indimmediate: Bool = true,
+        indimmediate: Bool = index.timing() == Timing::Immediate,
         indisclustered: Bool = index.is_clustered,
         indisvalid: Bool = true,
         indcheckxmin: Bool = false,
@@ -67,10 +67,12 @@ fn index_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
 
 fn statement(table: &Relation, index: &Index, table_name: String) -> String {
     let columns = column_names(table, index).collect::<Vec<_>>().join(", ");
-    format!("CREATE INDEX {} ON {table_name} USING bloom ({columns})", quote_identifier(&index.name))
+    let unique = if index.key.is_some() { " UNIQUE" } else { "" };
+    let nulls = if index.nulls_are_equal() { " NULLS NOT DISTINCT" } else { "" };
+    format!("CREATE{unique} INDEX {} ON {table_name} USING bloom ({columns}){nulls}", quote_identifier(&index.name))
 }
 
-fn qualified(table: &Relation) -> String {
+pub(super) fn qualified(table: &Relation) -> String {
     format!("{}.{}", quote_identifier(&table.name().schema), quote_identifier(&table.name().name))
 }
 

@@ -4,6 +4,7 @@
 
 mod absent;
 mod comments;
+mod constraints;
 mod database;
 mod definitions;
 mod indexes;
@@ -13,9 +14,11 @@ mod privileges;
 mod relations;
 mod roles;
 mod routines;
+mod sequences;
 mod types;
 
-pub(crate) use definitions::{check_clause, expression, view_definition};
+pub(crate) use constraints::{check_clause, referenced_key};
+pub(crate) use definitions::{expression, view_definition};
 pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
 
 use crate::{Module, Snapshot};
@@ -23,6 +26,7 @@ use crate::{Module, Snapshot};
 pub(crate) const MODULES: &[Module<Snapshot>] = &[
     absent::MODULE,
     comments::MODULE,
+    constraints::MODULE,
     database::MODULE,
     definitions::MODULE,
     indexes::MODULE,
@@ -31,6 +35,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     relations::MODULE,
     roles::MODULE,
     routines::MODULE,
+    sequences::MODULE,
     types::MODULE,
 ];
 

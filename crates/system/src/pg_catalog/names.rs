@@ -84,6 +84,16 @@ impl Snapshot {
         }
     }
 
+    fn find_index(&self, parts: &[String]) -> Option<ObjectId> {
+        let (name, qualifiers) = parts.split_last()?;
+        let within = |schema: &str| {
+            let table =
+                self.catalog.table_of_index(&QualifiedName { schema: schema.to_owned(), name: name.clone() })?;
+            Some(table.indexes.iter().find(|index| index.name == *name)?.id)
+        };
+        qualifiers.last().map_or_else(|| self.search_path(true).find_map(within), |schema| within(schema))
+    }
+
     fn find_row_type(&self, text: &str) -> Option<RowType<'_>> {
         let element = text.trim_end().strip_suffix("[]");
         let relation = self.find_relation(&split(element.unwrap_or(text)).ok()?).ok()??;
@@ -119,7 +129,7 @@ impl Snapshot {
         let (name, found) = match registry {
             Registry::Class => {
                 let parts = split(text)?;
-                (parts.join("."), self.find_relation(&parts)?.map(Relation::id))
+                (parts.join("."), self.find_relation(&parts)?.map(Relation::id).or_else(|| self.find_index(&parts)))
             }
             Registry::Namespace => simple(text).map(|name| (name.clone(), self.schema_id(&name)))?,
             Registry::Role => {

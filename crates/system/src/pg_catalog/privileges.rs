@@ -32,6 +32,7 @@ pub const MODULE: Module<Snapshot> = Module {
         "has_any_column_privilege"(Text) = on_table;
         "has_column_privilege"(Text, Text) = on_column;
         "has_column_privilege"(Text, Int2) = on_column;
+        "has_sequence_privilege"(Text) = on_table;
         "has_schema_privilege"(Text) = on_schema;
         "has_database_privilege"(Text) = on_database;
         "pg_has_role"(Name) = on_role;

@@ -1,18 +1,19 @@
-//! Schemas, tables, views, and their columns and constraints.
+//! Schemas, tables, views and their columns.
 
 use std::borrow::Cow;
 
 use expr::{Coercion, Expr};
-use model::catalog::{CheckConstraint, Distribution, Index, Relation, TableColumn};
+use model::catalog::{Distribution, Identity, Index, Relation, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
+use super::constraints::PG_CONSTRAINT;
 use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
 use super::types::Traits;
-use crate::listing::{as_users_view, is_table};
+use crate::listing::{as_users_view, is_table, is_view};
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
-use crate::snapshot::{checks, columns, is_temp_schema};
+use crate::snapshot::{columns, is_temp_schema};
 use crate::{Module, NULL, Snapshot, array, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -23,7 +24,6 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_CLASS,
         PG_ATTRIBUTE,
         PG_ATTRDEF,
-        PG_CONSTRAINT,
         PG_REWRITE,
         PG_DEPEND,
         PG_TABLES,
@@ -60,7 +60,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relam: Oid = match relation {
             _ if index.is_some() => INDEX_ACCESS_METHOD,
             Relation::Table(_) => TABLE_ACCESS_METHOD,
-            Relation::View(_) => NO_OID,
+            _ => NO_OID,
         },
         relfilenode: Oid = NO_OID,
         reltablespace: Oid = NO_OID,
@@ -76,14 +76,19 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = if index.is_some() { 'i' } else if is_table(relation) { 'r' } else { 'v' },
+        relkind: InternalChar = match relation {
+            _ if index.is_some() => 'i',
+            Relation::Sequence(_) => 'S',
+            _ if is_table(relation) => 'r',
+            _ => 'v',
+        },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
             (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
-            (Relation::View(view), None) => view.columns.len(),
+            (_, None) => relation.columns().len(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
-        relhasrules: Bool = !is_table(relation),
+        relhasrules: Bool = is_view(relation),
         relhastriggers: Bool = false,
         relhassubclass: Bool = false,
         relrowsecurity: Bool = false,
@@ -161,7 +166,11 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attnotnull: Bool = column.not_null,
         atthasdef: Bool = column.default.is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
-        attidentity: InternalChar = "",
+        attidentity: InternalChar = match relation.as_table().and_then(|table| table.identity(column.number)) {
+            Some((_, Identity::Always)) => "a",
+            Some((_, Identity::ByDefault)) => "d",
+            None => "",
+        },
         attgenerated: InternalChar = "",
         attisdropped: Bool = is_dropped(column),
         attislocal: Bool = true,
@@ -188,43 +197,6 @@ const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
     }
 );
 
-fn checked_columns(table: &Relation, check: &CheckConstraint) -> Option<Value> {
-    let numbers = table.columns().iter().map(|column| column.number);
-    let mut used = numbers.filter(|number| check.condition.checks_column(*number)).peekable();
-    used.peek().is_some().then(|| array(Type::INT2_ARRAY, used))
-}
-
-pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
-    for (table, check) in checks(snapshot.catalog.relations()) => {
-        oid: Oid = check.id,
-        conname: Name = &check.name,
-        connamespace: Oid = snapshot.schema_of(table),
-        contype: InternalChar = 'c',
-        condeferrable: Bool = false,
-        condeferred: Bool = false,
-        convalidated: Bool = true,
-        conrelid: Oid = table.id(),
-        contypid: Oid = NO_OID,
-        conindid: Oid = NO_OID,
-        conparentid: Oid = NO_OID,
-        confrelid: Oid = NO_OID,
-        confupdtype: InternalChar = ' ',
-        confdeltype: InternalChar = ' ',
-        confmatchtype: InternalChar = ' ',
-        conislocal: Bool = true,
-        coninhcount: Int4 = 0,
-        connoinherit: Bool = false,
-        conkey: INT2_ARRAY = checked_columns(table, check),
-        confkey: INT2_ARRAY = NULL,
-        conpfeqop: OID_ARRAY = NULL,
-        conppeqop: OID_ARRAY = NULL,
-        conffeqop: OID_ARRAY = NULL,
-        confdelsetcols: INT2_ARRAY = NULL,
-        conexclop: OID_ARRAY = NULL,
-        conbin: NodeTree = expression(snapshot, table, &check.condition, false),
-    }
-);
-
 /// To PostgreSQL a view is a table with a rule, and it is the rule that depends on what the view reads.
 const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
     for view in snapshot.catalog.relations().filter_map(as_users_view) => {
@@ -239,23 +211,27 @@ const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
     }
 );
 
-/// An object, by the catalog that lists it and its oid there.
-type Address = (ObjectId, Option<ObjectId>);
+/// An object, by the catalog that lists it and its oid there; and the number of one of its columns, or zero.
+type Address = (ObjectId, Option<ObjectId>, u16);
 
 /// Each is a dependent, what it depends on, and how.
 fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Address, char)> {
-    let class = |id| (PG_CLASS.heading.id, Some(id));
+    let class = |id| (PG_CLASS.heading.id, Some(id), 0);
     let own = class(relation.id());
-    let rule = (PG_REWRITE.heading.id, Some(relation.id()));
-    let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation)), 'n')];
-    found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
+    let rule = (PG_REWRITE.heading.id, Some(relation.id()), 0);
+    let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation), 0), 'n')];
+    found.extend(relation.constraints().map(|it| ((PG_CONSTRAINT.heading.id, Some(it.id()), 0), own, 'a')));
+    for owned in relation.owned_sequences() {
+        let kind = if owned.identity.is_some() { 'i' } else { 'a' };
+        found.push((class(owned.sequence), (own.0, own.1, owned.column.0), kind));
+    }
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
         found.extend(view.query.relations().map(|id| (rule, class(id), 'n')));
         // As in PostgreSQL, nothing is recorded for the system's own schemas.
         let named: Vec<_> = view.query.schemas().collect();
         let schemas = snapshot.catalog.schemas().filter(|(_, id)| named.contains(id));
-        found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id)), 'n')));
+        found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id), 0), 'n')));
     }
     found
 }
@@ -267,7 +243,7 @@ const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
         objsubid: Int4 = 0,
         refclassid: Oid = referenced.0,
         refobjid: Oid = referenced.1,
-        refobjsubid: Int4 = 0,
+        refobjsubid: Int4 = referenced.2,
         deptype: InternalChar = kind,
     }
 );
@@ -286,7 +262,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
 );
 
 const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
-    for view in snapshot.relations().filter(|relation| !is_table(relation)) => {
+    for view in snapshot.relations().filter(|relation| is_view(relation)) => {
         schemaname: Name = &view.name().schema,
         viewname: Name = &view.name().name,
         viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),

@@ -112,7 +112,11 @@ const PG_DEFAULT_ACL: System = relation!(pg_catalog.pg_default_acl(826), |snapsh
         oid: Oid = position,
         defaclrole: Oid = scope.creator,
         defaclnamespace: Oid = scope.schema.unwrap_or_default(),
-        defaclobjtype: InternalChar = if scope.class == ObjectClass::Schema { 'n' } else { 'r' },
+        defaclobjtype: InternalChar = match scope.class {
+            ObjectClass::Schema => 'n',
+            ObjectClass::Sequence => 'S',
+            _ => 'r',
+        },
         defaclacl: ACL = array(Type::ACL, grants.items(scope.creator, snapshot.catalog.roles())),
     }
 );

@@ -1,14 +1,18 @@
-//! CREATE, ALTER and DROP. A constraint that would not be enforced is refused.
+//! CREATE, ALTER and DROP.
 
 use grammar::raw::{self, AlterTableType, ConstrType, Node, ObjectType, OnCommitAction};
+use model::catalog::{Key, KeyKind, Timing};
 use model::{Result, SqlError};
 
+use super::constraints::set_timing;
 use super::expression::type_name;
 use super::roles::role_name;
-use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
+use super::{
+    Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, sequences, string, strings,
+};
 use crate::ast::Query;
 use crate::command::{
-    Alteration, CheckDefinition, ColumnDefinition, Command, CreateTable, CreateView, ObjectKind, RoleCommand, RoleName,
+    Alteration, ColumnDefinition, Command, CreateTable, CreateView, Including, ObjectKind, RoleCommand, RoleName,
     TableContent, TableElement,
 };
 use crate::refusal::refuse;
@@ -20,6 +24,7 @@ impl Lowering<'_> {
         match kind {
             ObjectType::ObjectTable => Ok(ObjectKind::Table),
             ObjectType::ObjectView => Ok(ObjectKind::View),
+            ObjectType::ObjectSequence => Ok(ObjectKind::Sequence),
             ObjectType::ObjectSchema => Ok(ObjectKind::Schema),
             _ => Err(self.unsupported_statement()),
         }
@@ -113,34 +118,21 @@ impl Lowering<'_> {
     fn table_element(&mut self, element: &Node) -> Result<TableElement> {
         const LIKE_CONSTRAINTS: u32 = 1 << 2;
         const LIKE_DEFAULTS: u32 = 1 << 3;
+        const LIKE_IDENTITY: u32 = 1 << 5;
+        const LIKE_INDEXES: u32 = 1 << 6;
         Ok(match kind(element)? {
             Kind::ColumnDef(column) => TableElement::Column(self.column_definition(column)?),
-            Kind::Constraint(constraint) => TableElement::Check(self.check(constraint)?),
-            Kind::TableLikeClause(like) => TableElement::Like {
-                table: relation_name(required(&like.relation)?),
-                defaults: like.options & LIKE_DEFAULTS != 0,
-                constraints: like.options & LIKE_CONSTRAINTS != 0,
-            },
+            Kind::Constraint(constraint) => TableElement::Constraint(self.constraint(constraint, None)?),
+            Kind::TableLikeClause(like) => {
+                let including = Including {
+                    defaults: like.options & LIKE_DEFAULTS != 0,
+                    constraints: like.options & LIKE_CONSTRAINTS != 0,
+                    identity: like.options & LIKE_IDENTITY != 0,
+                    indexes: like.options & LIKE_INDEXES != 0,
+                };
+                TableElement::Like(relation_name(required(&like.relation)?), including)
+            }
             _ => return Err(malformed()),
-        })
-    }
-
-    /// Refuses any other kind of constraint.
-    fn check(&mut self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
-        let unenforced = |name| Err(SqlError::unsupported(name).hint("Leave the constraint out."));
-        match constraint.contype() {
-            // No table inherits from another, and a new table has no rows to validate.
-            ConstrType::ConstrCheck if constraint.is_enforced => {}
-            ConstrType::ConstrPrimary => return unenforced("PRIMARY KEY"),
-            ConstrType::ConstrUnique => return unenforced("UNIQUE"),
-            ConstrType::ConstrForeign => return unenforced("FOREIGN KEY"),
-            ConstrType::ConstrExclusion => return unenforced("EXCLUDE"),
-            ConstrType::ConstrIdentity | ConstrType::ConstrGenerated => return Err(SqlError::unsupported("GENERATED")),
-            _ => return Err(SqlError::unsupported("this form of constraint")),
-        }
-        Ok(CheckDefinition {
-            name: non_empty(&constraint.conname),
-            condition: self.expr(required(&constraint.raw_expr)?)?,
         })
     }
 
@@ -150,7 +142,8 @@ impl Lowering<'_> {
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
-        let written = type_name(required(&definition.type_name)?)?;
+        let mut written = type_name(required(&definition.type_name)?)?;
+        let sequence = sequences::take_serial(&mut written)?;
         let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
             let collation = strings(&collate.collname)?;
@@ -158,28 +151,45 @@ impl Lowering<'_> {
             check_collatable(ty)?;
             collation.last().map_or(Ok(()), |name| check_column_collation(name))?;
         }
+        let constraints = Vec::new();
         let mut column =
-            ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
+            ColumnDefinition { name, ty, second_digits, not_null: false, default: None, sequence, constraints };
         let mut nullable = false;
         for constraint in &definition.constraints {
             let constraint = contents!(constraint, Constraint)?;
             match constraint.contype() {
                 ConstrType::ConstrNotnull => column.not_null = true,
                 ConstrType::ConstrNull => nullable = true,
-                ConstrType::ConstrDefault if column.default.is_some() => {
+                ConstrType::ConstrDefault | ConstrType::ConstrIdentity
+                    if column.default.is_some() || column.sequence.is_some() =>
+                {
                     return conflict("multiple default values specified");
                 }
                 ConstrType::ConstrDefault => column.default = Some(self.expr(required(&constraint.raw_expr)?)?),
-                _ => column.checks.push(self.check(constraint)?),
+                ConstrType::ConstrIdentity => column.sequence = Some(sequences::identity(constraint)?),
+                clause @ (ConstrType::ConstrAttrDeferrable
+                | ConstrType::ConstrAttrNotDeferrable
+                | ConstrType::ConstrAttrDeferred
+                | ConstrType::ConstrAttrImmediate) => set_timing(column.constraints.last_mut(), clause)?,
+                _ => column.constraints.push(self.constraint(constraint, Some(&definition.colname))?),
             }
         }
+        column.not_null |= column.sequence.is_some();
         if nullable && column.not_null { conflict("conflicting NULL/NOT NULL declarations") } else { Ok(column) }
     }
 
     pub(super) fn alter_table(&mut self, alter: &raw::AlterTableStmt) -> Result<Command> {
         let kind = self.object_kind(alter.objtype())?;
-        let actions =
-            self.each(&alter.cmds, |lowering, action| lowering.alteration(contents!(action, AlterTableCmd)?))?;
+        let actions = match self.extensions.reorganize {
+            // The grammar was given only a stand-in for Greenplum's clause.
+            Some(reorganize) => {
+                refuse(alter.cmds.len() > 1, "SET DISTRIBUTED or REORGANIZE among other changes")?;
+                vec![Alteration::Redistribute { distribution: self.extensions.distribution.take(), reorganize }]
+            }
+            None => {
+                self.each(&alter.cmds, |lowering, action| lowering.alteration(contents!(action, AlterTableCmd)?))?
+            }
+        };
         Ok(Command::Alter {
             kind,
             name: relation_name(required(&alter.relation)?),
@@ -207,10 +217,27 @@ impl Lowering<'_> {
             AlterTableType::AtClusterOn => Alteration::ClusterOn(Some(name)),
             AlterTableType::AtDropCluster => Alteration::ClusterOn(None),
             AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),
-            AlterTableType::AtAddConstraint => return Err(SqlError::unsupported("ALTER TABLE ... ADD CONSTRAINT")),
-            AlterTableType::AtAlterColumnType | AlterTableType::AtSetNotNull => {
-                return Err(SqlError::unsupported("this form of ALTER COLUMN"));
+            AlterTableType::AtAddConstraint => {
+                Alteration::AddConstraint(self.constraint(contents!(required(&action.def)?, Constraint)?, None)?)
             }
+            AlterTableType::AtValidateConstraint => Alteration::ValidateConstraint(name),
+            AlterTableType::AtSetNotNull => Alteration::SetNotNull(name),
+            AlterTableType::AtAlterColumnType => {
+                let definition = contents!(required(&action.def)?, ColumnDef)?;
+                let ColumnDefinition { ty, second_digits, sequence, .. } = self.column_definition(definition)?;
+                if sequence.is_some() {
+                    return Err(SqlError::new(model::SqlState::UNDEFINED_OBJECT, "type \"serial\" does not exist"));
+                }
+                let using = self.optional_expr(&definition.raw_default)?;
+                Alteration::SetType { column: name, ty, second_digits, using }
+            }
+            AlterTableType::AtAddIdentity => {
+                Alteration::AddIdentity(name, sequences::identity(contents!(required(&action.def)?, Constraint)?)?)
+            }
+            AlterTableType::AtSetIdentity => {
+                Alteration::SetIdentity(name, sequences::column_sequence(items(required(&action.def)?))?)
+            }
+            AlterTableType::AtDropIdentity => Alteration::DropIdentity { column: name, if_exists: action.missing_ok },
             _ => return Err(SqlError::unsupported("this form of ALTER TABLE")),
         })
     }
@@ -221,7 +248,7 @@ impl Lowering<'_> {
         let (kind, action) = match rename.rename_type() {
             ObjectType::ObjectRole => return Ok(Command::Role(RoleCommand::Rename { old, new })),
             ObjectType::ObjectSchema => return Err(SqlError::unsupported("ALTER SCHEMA ... RENAME")),
-            ObjectType::ObjectTabconstraint => return Err(SqlError::unsupported("ALTER TABLE ... RENAME CONSTRAINT")),
+            ObjectType::ObjectTabconstraint => (ObjectType::ObjectTable, Alteration::RenameConstraint { old, new }),
             ObjectType::ObjectColumn => (rename.relation_type(), Alteration::RenameColumn { old, new }),
             kind => (kind, Alteration::Rename(new)),
         };
@@ -273,7 +300,6 @@ pub(super) fn create_schema(schema: &raw::CreateSchemaStmt) -> Result<Command> {
 
 /// Only one over plain columns. Its method and its orders are not kept, since every index is a Bloom filter.
 pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
-    refuse(index.unique, "CREATE UNIQUE INDEX")?;
     refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
     refuse(!index.options.is_empty(), "CREATE INDEX ... WITH")?;
     refuse(!index.table_space.is_empty(), "CREATE INDEX ... TABLESPACE")?;
@@ -282,10 +308,12 @@ pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
         non_empty(&contents!(node, IndexElem)?.name).ok_or_else(|| SqlError::unsupported("an index on an expression"))
     };
     let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
+    let key = Key { kind: KeyKind::Index, nulls_are_equal: index.nulls_not_distinct, timing: Timing::Immediate };
     Ok(Command::CreateIndex {
         name: non_empty(&index.idxname),
         if_not_exists: index.if_not_exists,
         table: relation_name(required(&index.relation)?),
         columns,
+        key: index.unique.then_some(key),
     })
 }

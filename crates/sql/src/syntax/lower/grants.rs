@@ -15,9 +15,10 @@ pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
     let class = object_class(statement.objtype())?;
     let granted = match (class, statement.objects.as_slice()) {
         (_, schemas) if statement.targtype() == GrantTargetType::AclTargetAllInSchema => {
-            Granted::AllRelationsIn(strings(schemas)?)
+            Granted::AllIn(class, strings(schemas)?)
         }
         (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
+        (ObjectClass::Sequence, sequences) => Granted::Sequences(relation_names(sequences)?),
         (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
         (ObjectClass::Database, [database]) => Granted::Database(string(database)?),
         (ObjectClass::Database, _) => return Err(SqlError::unsupported("a privilege on several databases")),
@@ -78,6 +79,7 @@ fn verb(is_grant: bool) -> GrantVerb {
 fn object_class(kind: ObjectType) -> Result<ObjectClass> {
     match kind {
         ObjectType::ObjectTable => Ok(ObjectClass::Relation),
+        ObjectType::ObjectSequence => Ok(ObjectClass::Sequence),
         ObjectType::ObjectSchema => Ok(ObjectClass::Schema),
         ObjectType::ObjectDatabase => Ok(ObjectClass::Database),
         other => {

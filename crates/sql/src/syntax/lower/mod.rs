@@ -4,11 +4,13 @@
 //!
 //! Invariant: a node or a field that could change an answer is either carried over or refused with 0A000.
 
+mod constraints;
 mod definition;
 mod expression;
 mod grants;
 mod query;
 mod roles;
+mod sequences;
 mod session;
 mod utility;
 mod write;
@@ -70,7 +72,7 @@ impl Lowering<'_> {
             Kind::InsertStmt(insert) => self.insert(insert),
             Kind::UpdateStmt(update) => self.update(update),
             Kind::DeleteStmt(delete) => self.delete(delete),
-            Kind::MergeStmt(_) => Err(SqlError::unsupported("MERGE")),
+            Kind::MergeStmt(merge) => self.merge(merge),
 
             Kind::TransactionStmt(transaction) => session::transaction(transaction).map(session),
             Kind::VariableSetStmt(set) => session::set(set).map(session),
@@ -90,14 +92,19 @@ impl Lowering<'_> {
             Kind::LockStmt(lock) => utility::lock(lock),
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
-            // There are no sequences to restart, and no foreign keys to follow.
-            Kind::TruncateStmt(truncate) => relation_names(&truncate.relations).map(Command::Truncate),
+            // Foreign keys are only hints, so CASCADE has nothing to follow.
+            Kind::TruncateStmt(truncate) => Ok(Command::Truncate {
+                names: relation_names(&truncate.relations)?,
+                restarts_identity: truncate.restart_seqs,
+            }),
             Kind::CommentStmt(comment) => self.comment(comment),
 
             Kind::CreateStmt(create) => self.create_table(create),
             Kind::CreateTableAsStmt(create) => self.create_table_as(create),
             Kind::ViewStmt(view) => self.create_view(view),
             Kind::IndexStmt(index) => definition::create_index(index),
+            Kind::CreateSeqStmt(create) => sequences::create(create),
+            Kind::AlterSeqStmt(alter) => sequences::alter(alter),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
             Kind::RenameStmt(rename) => self.rename(rename),

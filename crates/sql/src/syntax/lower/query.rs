@@ -157,11 +157,22 @@ impl Lowering<'_> {
             refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE after a WITH query")?;
             Ok(Cte {
                 alias: Alias { name: cte.ctename.clone(), columns: strings(&cte.aliascolnames)? },
-                query: lowering.query(required(&cte.ctequery)?)?,
+                query: lowering.with_query(required(&cte.ctequery)?)?,
                 materialized: cte.ctematerialized() == raw::CteMaterialize::Always,
             })
         })?;
         Ok(Some(With { recursive: with.recursive, ctes }))
+    }
+
+    fn with_query(&mut self, node: &Node) -> Result<Query> {
+        if !matches!(kind(node)?, Kind::InsertStmt(_) | Kind::UpdateStmt(_) | Kind::DeleteStmt(_)) {
+            return self.query(node);
+        }
+        let Command::Write(write) = self.nested(|lowering| lowering.command_node(node))? else {
+            return Err(malformed());
+        };
+        let ordering = Ordering { order_by: Vec::new(), offset: None, limit: None, with_ties: false };
+        Ok(Query { with: None, body: Body::Write(write), ordering })
     }
 
     fn select(&mut self, select: &SelectStmt) -> Result<Box<Select>> {

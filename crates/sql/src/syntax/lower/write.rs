@@ -1,27 +1,92 @@
-//! INSERT, UPDATE and DELETE.
+//! INSERT, UPDATE, DELETE and MERGE.
 
-use grammar::raw::{self, Node};
-use model::Result;
+use grammar::raw::{self, CmdType, MergeMatchKind, Node, OnConflictAction, OverridingKind};
+use model::{Result, SqlError, SqlState};
 
 use super::query::alias;
-use super::{Kind, Lowering, contents, kind, malformed, relation_name, required, string};
-use crate::ast::{Assignment, Search, Write, WriteAction};
+use super::{Kind, Lowering, contents, kind, malformed, non_empty, relation_name, required, string};
+use crate::ast::{
+    Arbiter, Assignment, InsertColumns, Merge, MergeAction, OnConflict, Overriding, Search, When, Write, WriteAction,
+};
 use crate::command::Command;
 use crate::refusal::refuse;
+use crate::syntax::syntax_error;
 
 impl Lowering<'_> {
-    /// There are no identity columns for OVERRIDING to apply to.
     pub(super) fn insert(&mut self, insert: &raw::InsertStmt) -> Result<Command> {
-        refuse(insert.on_conflict_clause.is_some(), "ON CONFLICT")?;
-        let columns = insert.cols.iter().map(target_column).collect::<Result<_>>()?;
+        let columns = insert_columns(&insert.cols, insert.r#override())?;
         let rows = insert.select_stmt.as_deref().map(|query| self.query(query)).transpose()?;
+        let clause = insert.on_conflict_clause.as_deref();
+        let on_conflict = clause.map(|clause| self.on_conflict(clause)).transpose()?;
         self.write(
             &insert.with_clause,
             &insert.relation,
-            WriteAction::Insert { columns, rows },
-            &insert.cols,
+            WriteAction::Insert { columns, rows, on_conflict },
+            insert.cols.iter().chain(clause.iter().flat_map(|clause| &clause.target_list)),
             &insert.returning_clause,
         )
+    }
+
+    /// No index is partial, so a condition on the arbiter can rule none out.
+    fn on_conflict(&mut self, clause: &raw::OnConflictClause) -> Result<OnConflict> {
+        let column = |node: &Node| {
+            let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+            non_empty(&contents!(node, IndexElem)?.name)
+                .ok_or_else(|| SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))
+        };
+        let arbiter = match &clause.infer {
+            None => Arbiter::Any,
+            Some(infer) if infer.index_elems.is_empty() => Arbiter::Constraint(infer.conname.clone()),
+            Some(infer) => Arbiter::Columns(infer.index_elems.iter().map(column).collect::<Result<_>>()?),
+        };
+        if clause.action() != OnConflictAction::OnconflictUpdate {
+            return Ok(OnConflict { arbiter, update: None });
+        }
+        if arbiter == Arbiter::Any {
+            return Err(syntax_error("ON CONFLICT DO UPDATE requires inference specification or constraint name"));
+        }
+        let update = (self.assignments(&clause.target_list)?, self.optional_expr(&clause.where_clause)?);
+        Ok(OnConflict { arbiter, update: Some(update) })
+    }
+
+    pub(super) fn merge(&mut self, merge: &raw::MergeStmt) -> Result<Command> {
+        refuse(merge.returning_clause.is_some(), "MERGE with RETURNING")?;
+        let source = self.table_reference(required(&merge.source_relation)?)?;
+        let on = self.expr(required(&merge.join_condition)?)?;
+        let mut clauses = Vec::<When>::new();
+        let mut targets = Vec::new();
+        for clause in &merge.merge_when_clauses {
+            let clause = contents!(clause, MergeWhenClause)?;
+            targets.extend(&clause.target_list);
+            let clause = self.when(clause)?;
+            if clauses.iter().any(|earlier| earlier.is_matched == clause.is_matched && earlier.condition.is_none()) {
+                return Err(syntax_error("unreachable WHEN clause specified after unconditional WHEN clause"));
+            }
+            clauses.push(clause);
+        }
+        self.write(
+            &merge.with_clause,
+            &merge.relation,
+            WriteAction::Merge(Merge { source, on, clauses }),
+            targets,
+            &None,
+        )
+    }
+
+    fn when(&mut self, clause: &raw::MergeWhenClause) -> Result<When> {
+        refuse(clause.match_kind() == MergeMatchKind::MergeWhenNotMatchedBySource, "WHEN NOT MATCHED BY SOURCE")?;
+        let action = match clause.command_type() {
+            CmdType::CmdNothing => MergeAction::Nothing,
+            CmdType::CmdDelete => MergeAction::Delete,
+            CmdType::CmdUpdate => MergeAction::Update(self.assignments(&clause.target_list)?),
+            CmdType::CmdInsert => MergeAction::Insert(
+                insert_columns(&clause.target_list, clause.r#override())?,
+                self.exprs(&clause.values)?,
+            ),
+            _ => return Err(malformed()),
+        };
+        let is_matched = clause.match_kind() == MergeMatchKind::MergeWhenMatched;
+        Ok(When { is_matched, condition: self.optional_expr(&clause.condition)?, action })
     }
 
     pub(super) fn update(&mut self, update: &raw::UpdateStmt) -> Result<Command> {
@@ -36,12 +101,12 @@ impl Lowering<'_> {
         self.write(&delete.with_clause, &delete.relation, action, &[], &delete.returning_clause)
     }
 
-    fn write(
+    fn write<'n>(
         &mut self,
         with: &Option<raw::WithClause>,
         table: &Option<raw::RangeVar>,
         action: WriteAction,
-        targets: &[Node],
+        targets: impl IntoIterator<Item = &'n Node>,
         returning: &Option<raw::ReturningClause>,
     ) -> Result<Command> {
         let table = required(table)?;
@@ -51,7 +116,7 @@ impl Lowering<'_> {
             table: relation_name(table),
             alias: alias(&table.alias)?,
             action,
-            assigned_field: targets.iter().find_map(assigned_field),
+            assigned_field: targets.into_iter().find_map(assigned_field),
             returning: returning.as_ref().map(|clause| self.outputs(&clause.exprs)).transpose()?,
         })))
     }
@@ -77,6 +142,15 @@ impl Lowering<'_> {
         }
         Ok(assignments)
     }
+}
+
+fn insert_columns(targets: &[Node], overriding: OverridingKind) -> Result<InsertColumns> {
+    let overriding = match overriding {
+        OverridingKind::OverridingSystemValue => Some(Overriding::SystemValue),
+        OverridingKind::OverridingUserValue => Some(Overriding::UserValue),
+        _ => None,
+    };
+    Ok(InsertColumns { names: targets.iter().map(target_column).collect::<Result<_>>()?, overriding })
 }
 
 fn target_column(target: &Node) -> Result<String> {

@@ -1,0 +1,162 @@
+//! Answers the sites of a running query when they use a sequence, on behalf of the query's session.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use executor::UseSequence;
+use interconnect::Network;
+use leader::{CounterOperation, SequenceRef};
+use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
+use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
+use parking_lot::Mutex;
+
+use crate::read_view::ReadView;
+
+/// What `currval` and `lastval` give in one session.
+#[derive(Default)]
+pub struct DrawnValues {
+    by_sequence: HashMap<ObjectId, i64>,
+    latest: Option<ObjectId>,
+}
+
+/// The session for which a query uses sequences.
+#[derive(Clone)]
+pub struct SequenceUser {
+    pub role: RoleId,
+    pub is_read_only: bool,
+    pub drawn: Arc<Mutex<DrawnValues>>,
+}
+
+/// The queries that are running, by their numbers.
+#[derive(Default)]
+pub(crate) struct SequenceServer(Mutex<HashMap<u64, Arc<Served>>>);
+
+struct Served {
+    view: ReadView,
+    user: SequenceUser,
+}
+
+/// A query is served until this is dropped.
+pub(crate) struct Service<'a>(&'a SequenceServer, QueryId);
+
+impl Drop for Service<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1.number());
+    }
+}
+
+impl SequenceServer {
+    pub fn start(network: &Network) -> Arc<SequenceServer> {
+        let server = Arc::new(SequenceServer::default());
+        let shared = server.clone();
+        network.handle(move |UseSequence { query, sequence, operation }| {
+            let served = shared.0.lock().get(&query.number()).cloned();
+            async move {
+                served.ok_or_else(|| SqlError::interrupted("the query has ended"))?.answer(sequence, operation).await
+            }
+        });
+        server
+    }
+
+    pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
+        self.0.lock().insert(query.number(), Arc::new(Served { view: view.clone(), user: user.clone() }));
+        Service(self, query)
+    }
+}
+
+fn not_yet_defined(what: &str) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("{what} is not yet defined in this session"))
+}
+
+impl Served {
+    async fn answer(&self, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
+        let value = match operation {
+            SequenceOperation::Next { count, is_for_identity } => return self.next(id, count, is_for_identity).await,
+            SequenceOperation::Set(position) => self.set(id, position).await?,
+            SequenceOperation::Current => self.current(id)?,
+            SequenceOperation::Latest => {
+                let latest = self.user.drawn.lock().latest.filter(|id| self.view.catalog.sequence(*id).is_some());
+                self.current(latest.ok_or_else(|| not_yet_defined("lastval"))?)?
+            }
+            SequenceOperation::LastValue => self.position(id).await?.last_value,
+            SequenceOperation::IsCalled => self.position(id).await?.is_called.into(),
+        };
+        Ok(vec![Run::of(value)])
+    }
+
+    async fn next(&self, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
+        let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
+        self.check_writable(sequence, "nextval()")?;
+        let (runs, position) = self.count(sequence, CounterOperation::Advance(count)).await?;
+        self.remember(id, position.last_value);
+        self.user.drawn.lock().latest = Some(id);
+        Ok(runs)
+    }
+
+    async fn set(&self, id: ObjectId, position: Position) -> Result<i64> {
+        let sequence = self.sequence(id, Some(Privileges::UPDATE))?;
+        self.check_writable(sequence, "setval()")?;
+        let value = position.last_value;
+        let range = sequence.options.min..=sequence.options.max;
+        if !range.contains(&value) {
+            let bounds = format!("{}..{}", range.start(), range.end());
+            let name = &sequence.name.name;
+            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({bounds})");
+            return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+        }
+        self.count(sequence, CounterOperation::Set(position)).await?;
+        if position.is_called {
+            self.remember(id, value);
+        }
+        Ok(value)
+    }
+
+    fn current(&self, id: ObjectId) -> Result<i64> {
+        let sequence = self.sequence(id, Some(Privileges::USAGE | Privileges::SELECT))?;
+        let value = self.user.drawn.lock().by_sequence.get(&id).copied();
+        value.ok_or_else(|| not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name.name)))
+    }
+
+    /// The binder has checked the right, since through a view it is that of the view's owner.
+    async fn position(&self, id: ObjectId) -> Result<Position> {
+        Ok(self.count(self.sequence(id, None)?, CounterOperation::Read).await?.1)
+    }
+
+    fn remember(&self, id: ObjectId, value: i64) {
+        let drawn = &mut self.user.drawn.lock().by_sequence;
+        if drawn.insert(id, value).is_none() {
+            drawn.retain(|id, _| self.view.catalog.sequence(*id).is_some());
+        }
+    }
+
+    fn sequence(&self, id: ObjectId, any_of: Option<Privileges>) -> Result<&Arc<Sequence>> {
+        let catalog = &self.view.catalog;
+        let missing = || SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation with OID {id} does not exist"));
+        let relation = catalog.get(id).ok_or_else(missing)?;
+        let name = &relation.name().name;
+        let other_kind = || SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a sequence"));
+        let sequence = relation.as_sequence().ok_or_else(other_kind)?;
+        if any_of.is_some_and(|any_of| !catalog.privileges(self.user.role, id).intersects(any_of)) {
+            return Err(SqlError::denied(format!("permission denied for sequence {name}")));
+        }
+        Ok(sequence)
+    }
+
+    fn check_writable(&self, sequence: &Sequence, function: &str) -> Result<()> {
+        if self.user.is_read_only && !sequence.name.is_temporary() {
+            let message = format!("cannot execute {function} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
+        let defines_it = |change: &CatalogChange| match change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.id() == sequence.id,
+            _ => false,
+        };
+        let is_own = self.view.work.catalog.iter().any(defines_it);
+        let named = if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) };
+        self.view.leader.use_sequence(named, operation).await
+    }
+}

@@ -1,0 +1,58 @@
+//! `nextval` and its kin. The binder calls them by these names, once it has turned the sequence's name into its oid.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use model::Type::{Bool, Int8, Oid};
+use model::catalog::{Position, Run, SequenceOperation};
+use model::{ObjectId, Result, SqlError};
+
+use super::call::{Call, Row};
+use super::{Definition, Overload, function, ok, overload};
+use crate::vector::cell::View;
+
+pub const FUNCTIONS: &[Overload] = &[
+    overload("(nextval)", &[Oid], Int8, Definition::Batch(|call, args, rows| next(call, &args[0], rows, false)))
+        .volatile(),
+    overload("(identity)", &[Oid], Int8, Definition::Batch(|call, args, rows| next(call, &args[0], rows, true)))
+        .volatile(),
+    function("(setval)", &[Oid, Int8, Bool], Int8, |r| {
+        let is_called = r.count() < 3 || r.cell(2) == true.into();
+        ok(one_value(r, SequenceOperation::Set(Position { last_value: r.int(1), is_called }))?)
+    })
+    .optional(1)
+    .volatile(),
+    function("(currval)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::Current)?)).volatile(),
+    function("(lastval)", &[], Int8, |r| ok(one_value(r, SequenceOperation::Latest)?)).volatile(),
+    function("(last_value)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::LastValue)?)).volatile(),
+    function("(is_called)", &[Oid], Bool, |r| ok(one_value(r, SequenceOperation::IsCalled)? == Some(1))).volatile(),
+];
+
+fn ask(call: &Call, sequence: i64, operation: SequenceOperation) -> Result<impl Iterator<Item = i64> + use<>> {
+    let while_binding =
+        || SqlError::unsupported("using a sequence in a value that is needed before the statement runs");
+    let sequences = call.clock.sequences.as_ref().ok_or_else(while_binding)?;
+    Ok(sequences.ask(ObjectId(sequence as u32), operation)?.into_iter().flat_map(Run::values))
+}
+
+fn one_value(r: Row, operation: SequenceOperation) -> Result<Option<i64>> {
+    Ok(ask(r.call, r.int_or(0, 0), operation)?.next())
+}
+
+/// Asks once for each run of rows that name the same sequence.
+fn next(call: &Call, sequences: &View, rows: usize, is_for_identity: bool) -> Result<ArrayRef> {
+    let sequence_at = |row| (!sequences.is_null(row)).then(|| sequences.int(row));
+    let mut values = Int64Array::builder(rows);
+    let mut row = 0;
+    while row < rows {
+        let sequence = sequence_at(row);
+        let count = (row..rows).take_while(|later| sequence_at(*later) == sequence).count();
+        match sequence {
+            None => values.append_nulls(count),
+            Some(sequence) => ask(call, sequence, SequenceOperation::Next { count: count as u64, is_for_identity })?
+                .for_each(|value| values.append_value(value)),
+        }
+        row += count;
+    }
+    Ok(Arc::new(values.finish()))
+}

@@ -1,0 +1,153 @@
+//! Gives out the values of sequences.
+//!
+//! The leader counts in memory. Before it gives out a value, it commits a position at or beyond that value, by a
+//! transaction of its own. It *reserves* as many values again as it has given out in its term, so that a load needs few
+//! commits. A new leader counts on from the committed position, and what was left of the reserve is skipped.
+//!
+//! Invariant: no value is given out twice, unless the sequence cycles or is set back. For that, a sequence's commits
+//! are made one after another, by a task that its caller cannot cancel.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use coordinator::Changes;
+use model::catalog::{Catalog, CatalogChange, Position, Run, Sequence, SequenceOptions};
+use model::{ObjectId, Result, SqlError, SqlState, Term};
+use parking_lot::Mutex;
+
+use crate::LeaderHandle;
+
+/// As many as PostgreSQL reserves.
+const LEAST_RESERVE: u64 = 32;
+const MOST_RESERVE: u64 = 1 << 24;
+/// A failover skips at most one in so many of a sequence's values, unless that is less than the least reserve.
+const RESERVES_IN_A_SEQUENCE: u128 = 1024;
+
+/// A sequence, as a statement names it.
+#[derive(Clone, Debug)]
+pub enum SequenceRef {
+    /// Its latest definition counts, whatever the statement's snapshot.
+    Committed(ObjectId),
+    /// The statement's transaction has made or altered it.
+    Own(Arc<Sequence>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum CounterOperation {
+    Advance(u64),
+    Set(Position),
+    Read,
+}
+
+/// The counts of one process. Those of a sequence are kept by generation.
+#[derive(Default)]
+pub(crate) struct Counters(Mutex<HashMap<(Term, ObjectId), Arc<tokio::sync::Mutex<HashMap<u64, Count>>>>>);
+
+struct Count {
+    position: Position,
+    /// The committed position is so many values further on, if they are counted by `options`.
+    reserved: u64,
+    options: SequenceOptions,
+    given: u64,
+}
+
+impl SequenceRef {
+    fn id(&self) -> ObjectId {
+        match self {
+            SequenceRef::Committed(id) => *id,
+            SequenceRef::Own(sequence) => sequence.id,
+        }
+    }
+
+    fn definition<'a>(&'a self, latest: &'a Catalog) -> Result<&'a Sequence> {
+        let dropped = || SqlError::new(SqlState::UNDEFINED_TABLE, "the sequence was dropped by another transaction");
+        match self {
+            SequenceRef::Committed(id) => Ok(latest.sequence(*id).ok_or_else(dropped)?),
+            SequenceRef::Own(sequence) => Ok(sequence),
+        }
+    }
+}
+
+impl Counters {
+    /// Forgets the counts of dropped sequences and of other terms. Returns the changes that remove the counters of
+    /// sequences whose creation was rolled back in an earlier term.
+    fn tidy(&self, term: Term, catalog: &Catalog) -> Vec<CatalogChange> {
+        let mut counts = self.0.lock();
+        counts.retain(|&(counted_in, sequence), count| {
+            Arc::strong_count(count) > 1 || counted_in >= term && catalog.counters_of(sequence).next().is_some()
+        });
+        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&(term, id));
+        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
+        orphans.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    }
+}
+
+impl LeaderHandle {
+    /// Returns the values that were drawn, if any, and the sequence's position afterwards.
+    pub async fn use_sequence(
+        &self,
+        sequence: SequenceRef,
+        operation: CounterOperation,
+    ) -> Result<(Vec<Run>, Position)> {
+        let handle = self.clone();
+        let task = tokio::spawn(async move { handle.count(&sequence, operation).await });
+        task.await.unwrap_or_else(|_| Err(SqlError::interrupted("the coordinator is stopping")))
+    }
+
+    async fn count(&self, sequence: &SequenceRef, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
+        let counts = self.counters.0.lock().entry((self.term(), sequence.id())).or_default().clone();
+        let mut counts = counts.lock().await;
+        let snapshot = self.snapshot().await?;
+        let catalog = snapshot.catalog();
+        let sequence = sequence.definition(catalog)?;
+        let options = sequence.options;
+        let fresh = || Count { position: catalog.position(sequence), reserved: 0, options, given: 0 };
+        let count = counts.entry(sequence.generation).or_insert_with(fresh);
+        if std::mem::replace(&mut count.options, options) != options {
+            count.reserved = 0;
+        }
+        let mut runs = Vec::new();
+        match operation {
+            CounterOperation::Read => {}
+            CounterOperation::Set(position) => {
+                count.reserved = 0;
+                self.commit_position(sequence, position, catalog).await?;
+                count.position = position;
+            }
+            CounterOperation::Advance(wanted) => {
+                if count.reserved < wanted {
+                    let reserved = wanted + reserve(&options, count.given + wanted);
+                    let mut end = count.position;
+                    options.advance(&mut end, reserved);
+                    self.commit_position(sequence, end, catalog).await?;
+                    count.reserved = reserved;
+                }
+                count.reserved -= wanted;
+                count.given += wanted;
+                runs = options.advance(&mut count.position, wanted);
+                if runs.iter().map(|run| run.count).sum::<u64>() < wanted {
+                    return Err(sequence.exhausted());
+                }
+            }
+        }
+        Ok((runs, count.position))
+    }
+
+    async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
+        let mut changes = self.counters.tidy(self.term(), catalog);
+        changes.push(CatalogChange::SetCounter(sequence.counter(), Some(position)));
+        match self.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {
+            // The client's own transaction is in no doubt. At worst, some values are skipped.
+            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
+                Err(SqlError::interrupted("the coordinator failed over while a sequence was advanced"))
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+}
+
+/// How many values to reserve beyond those that are wanted now.
+fn reserve(options: &SequenceOptions, given: u64) -> u64 {
+    let most = (options.length() / RESERVES_IN_A_SEQUENCE).min(MOST_RESERVE.into()) as u64;
+    given.min(most).max(LEAST_RESERVE)
+}

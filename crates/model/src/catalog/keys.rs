@@ -1,0 +1,185 @@
+//! Primary, unique and foreign keys.
+//!
+//! A unique key is *enforced* if rows that are equal in it lie on one segment: it includes the distribution key, or the
+//! table is replicated. Any other key, and every foreign key, is a *hint*, which the catalogs show and nothing else uses.
+//!
+//! Invariant: no committed state of a table has two rows that are equal in an enforced key.
+
+use super::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
+use crate::{ColumnNumber, ObjectId};
+
+/// What makes an [`Index`] unique.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Key {
+    pub kind: KeyKind,
+    /// NULLS NOT DISTINCT.
+    pub nulls_are_equal: bool,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyKind {
+    Primary,
+    Unique,
+    /// CREATE UNIQUE INDEX, which makes no constraint.
+    Index,
+}
+
+/// When a key is checked. The first two both mean at the end of each statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    Immediate,
+    Deferrable,
+    /// At COMMIT.
+    Deferred,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ForeignKey {
+    pub id: ObjectId,
+    pub name: String,
+    pub columns: Vec<ColumnNumber>,
+    pub table: ObjectId,
+    pub referenced: Vec<ColumnNumber>,
+    pub options: ForeignKeyOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ForeignKeyOptions {
+    pub is_match_full: bool,
+    pub on_update: ReferentialAction,
+    pub on_delete: ReferentialAction,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+impl ReferentialAction {
+    pub const ALL: [Self; 5] = [Self::NoAction, Self::Restrict, Self::Cascade, Self::SetNull, Self::SetDefault];
+
+    /// As PostgreSQL's grammar and catalog abbreviate it.
+    pub fn letter(self) -> char {
+        ['a', 'r', 'c', 'n', 'd'][self as usize]
+    }
+
+    pub fn sql(self) -> &'static str {
+        ["NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"][self as usize]
+    }
+}
+
+/// Any of a table's constraints. That of a key has the id and the name of its index.
+#[derive(Clone, Copy)]
+pub enum Constraint<'a> {
+    Check(&'a CheckConstraint),
+    Key(&'a Index, Key),
+    Foreign(&'a ForeignKey),
+}
+
+impl<'a> Constraint<'a> {
+    pub fn id(self) -> ObjectId {
+        match self {
+            Constraint::Check(check) => check.id,
+            Constraint::Key(index, _) => index.id,
+            Constraint::Foreign(foreign) => foreign.id,
+        }
+    }
+
+    pub fn name(self) -> &'a str {
+        match self {
+            Constraint::Check(check) => &check.name,
+            Constraint::Key(index, _) => &index.name,
+            Constraint::Foreign(foreign) => &foreign.name,
+        }
+    }
+
+    pub fn timing(self) -> Timing {
+        match self {
+            Constraint::Check(_) => Timing::Immediate,
+            Constraint::Key(_, key) => key.timing,
+            Constraint::Foreign(foreign) => foreign.options.timing,
+        }
+    }
+
+    /// The columns that it constrains, given all of its table's.
+    pub fn columns(self, all: &[TableColumn]) -> Vec<ColumnNumber> {
+        match self {
+            Constraint::Check(check) => {
+                all.iter().map(|column| column.number).filter(|number| check.condition.checks_column(*number)).collect()
+            }
+            Constraint::Key(index, _) => index.columns.clone(),
+            Constraint::Foreign(foreign) => foreign.columns.clone(),
+        }
+    }
+}
+
+impl Index {
+    pub fn is_primary(&self) -> bool {
+        self.key.is_some_and(|key| key.kind == KeyKind::Primary)
+    }
+
+    pub fn nulls_are_equal(&self) -> bool {
+        self.key.is_some_and(|key| key.nulls_are_equal)
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.key.map_or(Timing::Immediate, |key| key.timing)
+    }
+
+    pub fn as_constraint(&self) -> Option<Constraint<'_>> {
+        self.key.filter(|key| key.kind != KeyKind::Index).map(|key| Constraint::Key(self, key))
+    }
+}
+
+impl Distribution {
+    /// Whether rows that are equal in these columns lie on the same segment.
+    pub fn keeps_together(&self, columns: &[ColumnNumber]) -> bool {
+        match self {
+            Distribution::Hashed(hashed) => hashed.iter().all(|column| columns.contains(column)),
+            Distribution::Replicated => true,
+            Distribution::Random => false,
+        }
+    }
+}
+
+impl Table {
+    /// Its unique indexes, whether or not they are enforced.
+    pub fn keys(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| index.key.is_some())
+    }
+
+    pub fn enforces(&self, index: &Index) -> bool {
+        index.key.is_some() && self.distribution.keeps_together(&index.columns)
+    }
+
+    pub fn enforced_keys(&self) -> impl Iterator<Item = &Index> {
+        self.keys().filter(|index| self.enforces(index))
+    }
+
+    pub fn primary_key(&self) -> Option<&Index> {
+        self.keys().find(|index| index.is_primary())
+    }
+
+    /// What a transaction locks from its last check of this table's keys until it has committed.
+    pub fn key_lock(&self) -> Option<ObjectId> {
+        self.enforced_keys().next().map(|index| index.id)
+    }
+
+    pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
+        let checks = self.checks.iter().map(Constraint::Check);
+        let keys = self.indexes.iter().filter_map(Index::as_constraint);
+        checks.chain(keys).chain(self.foreign_keys.iter().map(Constraint::Foreign))
+    }
+}
+
+impl Relation {
+    pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
+        self.as_table().into_iter().flat_map(|table| table.constraints())
+    }
+}

@@ -1,0 +1,71 @@
+//! Checks or rewrites the rows of a table that is being altered, while others go on reading it and loading it.
+//!
+//! There are two passes. The first takes all the rows, under a lock that keeps out only UPDATE, DELETE and compaction.
+//! The second shuts out all writers, and takes the rows that they added meanwhile. Readers never wait.
+//!
+//! Invariant: between the passes no row is deleted or moved, so the files that are new are exactly the rows that are.
+
+use dispatch::Delivery;
+use model::catalog::{Index, Timing};
+use model::{CommitNumber, LockMode, Result, Since};
+use plan::logical::{Logical, Query, Recent};
+use sql::Reshape;
+
+use super::Session;
+use crate::written::Written;
+
+/// A guess at how many rows are added during the first pass.
+const LATE_ROWS: u64 = 10_000;
+
+fn restrict(query: &mut Query, to: Option<Recent>) {
+    query.root.visit_mut(&mut |node| {
+        if let Logical::Scan(scan) = node {
+            scan.recent = to;
+        }
+    });
+}
+
+impl Session {
+    /// Call once the statement's changes to the catalog are part of its transaction.
+    pub(super) async fn reshape(&mut self, reshape: &Reshape) -> Result<()> {
+        let first_pass = self.reshape_rows(reshape, None).await?;
+        self.wait_for_lock(reshape.table.id, LockMode::Exclusive).await?;
+        self.reshape_rows(reshape, Some(first_pass)).await.map(drop)
+    }
+
+    /// Takes the rows that were committed `after` some point, or else all. Returns the point up to which it took them.
+    async fn reshape_rows(&mut self, reshape: &Reshape, after: Option<CommitNumber>) -> Result<CommitNumber> {
+        let Reshape { table, copy, reorganizes, assertions, keys, .. } = reshape;
+        let mut view = self.open_transaction().latest_view().await?;
+        let through = view.snapshot.commit();
+        if after == Some(through) {
+            return Ok(through);
+        }
+        let mut new_rows = after.map(|after| Recent { since: Since::Commit(after), estimated_rows: LATE_ROWS });
+        for mut assertion in assertions.iter().cloned() {
+            restrict(&mut assertion.query, new_rows);
+            self.assert(assertion, false, &view).await?;
+        }
+        if let Some(mut copy) = copy.clone() {
+            restrict(&mut copy, new_rows);
+            let mut dispatch = self.dispatch(copy, view);
+            dispatch.view.is_mirrored = self.settings.mirrors_statements();
+            dispatch.options.force_motions |= reorganizes;
+            let mut finished = dispatch.run(&Delivery::Keep, None).await?;
+            drop(dispatch);
+            let rows = finished.take_row_count().await?;
+            let mut written = Written::default();
+            written.add(&finished, rows);
+            self.open_transaction().record_write(&written, table.storages().collect(), rows);
+            new_rows = new_rows.map(|_| Recent { since: Since::Statement(finished.statement), estimated_rows: rows });
+            view = self.open_transaction().latest_view().await?;
+        }
+        // In new storage, COMMIT could no longer tell which rows others have added since the transaction's own check.
+        let is_unconfirmed = copy.is_some() && view.work.unconfirmed.contains_key(&table.id);
+        let is_due = |key: &&Index| keys.contains(&key.id) || is_unconfirmed && key.timing() != Timing::Deferred;
+        for key in table.enforced_keys().filter(is_due) {
+            self.check_key(table, key, new_rows, None, &view).await?;
+        }
+        Ok(through)
+    }
+}

@@ -1,0 +1,122 @@
+//! Queries that look for a row which breaks a constraint.
+
+use std::sync::Arc;
+
+use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr};
+use itertools::Itertools;
+use model::catalog::{Index, Table, TableColumn};
+use model::{Result, SegmentId, SqlError, SqlState, Type, Value};
+use plan::Columns;
+use plan::logical::{JoinKind, Logical, Query, Recent, Scan, ScanColumn};
+
+use crate::scalar::{is_null, not};
+
+/// So many characters of each of a key's values are shown.
+const LONGEST_SHOWN: i64 = 200;
+
+#[derive(Clone, Debug)]
+pub struct Assertion {
+    /// It has no row if all is well, and otherwise one. Its outputs are the values of `shown`, as text.
+    pub query: Query,
+    error: SqlError,
+    shown: Vec<String>,
+}
+
+/// Whether two rows conflict in a key, given the key's columns in each.
+pub(crate) fn conflict(key: &Index, left: &[Column], right: &[Column]) -> Result<Expr> {
+    let operator = if key.nulls_are_equal() { CompareOp::NotDistinct } else { CompareOp::Eq };
+    let equal = |(left, right): (&Column, &Column)| expr::compare(operator, (*left).into(), (*right).into());
+    Ok(Expr::all(left.iter().zip(right).map(equal).collect::<Result<Vec<_>>>()?))
+}
+
+/// Whether a row with these values in a key's columns could conflict with another.
+pub(crate) fn can_conflict(key: &Index, values: &[Column]) -> Expr {
+    let present = values.iter().filter(|_| !key.nulls_are_equal()).map(|value| not(is_null((*value).into())));
+    Expr::all(present.collect_vec())
+}
+
+/// Of a list with an item for each of a table's columns, those of a key.
+pub(crate) fn of_key<T: Clone>(table: &Table, key: &Index, row: &[T]) -> Vec<T> {
+    let position = |number| table.columns.iter().position(|column| column.number == number);
+    key.columns.iter().copied().unique().filter_map(position).map(|position| row[position].clone()).collect()
+}
+
+impl Assertion {
+    /// That a plan has no row.
+    pub(crate) fn empty(plan: Logical, columns: Columns, error: SqlError) -> Assertion {
+        let root = Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) };
+        Assertion { query: Query { root, outputs: Vec::new(), columns }, error, shown: Vec::new() }
+    }
+
+    /// That no two rows are equal in a key. With `among`, only the values that those rows have are looked for, which
+    /// costs as much as joining them to the table. With `on`, only that segment's rows are looked at.
+    pub fn unique(table: &Arc<Table>, key: &Index, among: Option<Recent>, on: Option<SegmentId>) -> Result<Assertion> {
+        let stored = of_key(table, key, &table.columns);
+        let mut columns = Columns::default();
+        let (mut plan, values) = scan(table, &stored, None, on, &mut columns)?;
+        if among.is_some() {
+            let (new_rows, new_values) = scan(table, &stored, among, on, &mut columns)?;
+            plan = plan.join(JoinKind::Semi, new_rows, conflict(key, &values, &new_values)?);
+        } else {
+            plan = plan.filter(can_conflict(key, &values));
+        }
+
+        let count = columns.add("count", Type::Int8);
+        let mut aggregates = vec![(count, Aggregate::count_rows())];
+        let mut computed = Vec::new();
+        let mut groups = Vec::new();
+        let mut texts = Vec::new();
+        for mut value in values {
+            if expr::needs_key(value.ty) {
+                let group = expr::key_of(value.into());
+                groups.push(columns.add("key", group.ty()));
+                computed.push((groups[groups.len() - 1], group));
+                let any = Aggregate::new(AggregateFunction::AnyValue, vec![value.into()], value.ty);
+                value = columns.add_like(value);
+                aggregates.push((value, any));
+            } else {
+                groups.push(value);
+            }
+            let text = expr::coerce(value.into(), Type::Text, Coercion::Explicit)?;
+            let length = Expr::Literal(Value::Int(LONGEST_SHOWN.into()), Type::Int4);
+            texts.push((columns.add("value", Type::Text), expr::call("left", vec![text, length])?));
+        }
+        let is_repeated = expr::compare(CompareOp::Gt, count.into(), Expr::bigint(1))?;
+        let repeated = plan.extend(computed).aggregate(groups, aggregates).filter(is_repeated);
+
+        let message = format!("duplicate key value violates unique constraint \"{}\"", key.name);
+        let mut assertion = Assertion::empty(repeated, columns, SqlError::new(SqlState::UNIQUE_VIOLATION, message));
+        assertion.shown = stored.into_iter().map(|column| column.name).collect();
+        assertion.query.outputs = assertion.shown.iter().cloned().zip(texts.iter().map(|(text, _)| *text)).collect();
+        assertion.query.root = assertion.query.root.project(texts);
+        Ok(assertion)
+    }
+
+    /// The error for the row that its query found. The row is left out if the user may not see it.
+    pub fn failure(self, row: Option<&[Value]>) -> SqlError {
+        let Some(row) = row.filter(|_| !self.shown.is_empty()) else { return self.error };
+        let mut values = row.iter().map(|value| if let Value::Text(text) = value { text.as_str() } else { "null" });
+        self.error.detail(format!("Key ({})=({}) already exists.", self.shown.join(", "), values.join(", ")))
+    }
+}
+
+fn scan(
+    table: &Arc<Table>,
+    stored: &[TableColumn],
+    recent: Option<Recent>,
+    on: Option<SegmentId>,
+    names: &mut Columns,
+) -> Result<(Logical, Vec<Column>)> {
+    let alias = if recent.is_some() { "new" } else { &table.name.name }.to_owned();
+    let values = stored.iter().map(|column| names.add(format!("{alias}.{}", column.name), column.ty)).collect_vec();
+    let segment_id = names.add("gp_segment_id", Type::Int4);
+    let sources = values.iter().copied().zip(stored.iter().cloned().map(ScanColumn::Stored));
+    let columns = sources.chain([(segment_id, ScanColumn::SegmentId)]).collect();
+    let is_there = match on {
+        Some(on) => {
+            expr::compare(CompareOp::Eq, segment_id.into(), Expr::Literal(Value::Int(on.0.into()), Type::Int4))?
+        }
+        None => Expr::TRUE,
+    };
+    Ok((Logical::Scan(Scan { table: table.clone(), alias, columns, recent }).filter(is_there), values))
+}

@@ -1,0 +1,171 @@
+//! Works out what must be done with a table's rows when its definition changes: nothing, checking them, or storing them anew.
+//!
+//! It compares the two definitions, so any mix of changes in one statement reads the rows once to rewrite them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use expr::Expr;
+use model::catalog::{Distribution, Index, Relation, Table, TableColumn};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, StorageId, Type, Value};
+use plan::logical::{Logical, Query};
+
+use super::keys::distribution_for_keys;
+use crate::binder::Binder;
+use crate::scalar::{is_null, not};
+use crate::scope::{Clause, Level};
+use crate::syntax::ast;
+use crate::write::assign;
+use crate::{Assertion, Reshape, Statement};
+
+/// What a statement said about a table's rows that the new definition does not show.
+#[derive(Default)]
+pub(super) struct RowChanges<'a> {
+    /// The columns whose values are computed anew: by a USING clause, or else by a cast or, if new, by their defaults.
+    pub computed: BTreeMap<ColumnNumber, Option<&'a ast::Expr>>,
+    pub reorganizes: bool,
+}
+
+/// Whether every value of one type is stored exactly as the same value of another would be.
+pub(super) fn is_stored_alike(old: &TableColumn, new: &TableColumn) -> bool {
+    let is_widened = match (old.ty, new.ty) {
+        (Type::Varchar(_) | Type::Text, Type::Varchar(_) | Type::Text) => expr::is_lossless_cast(old.ty, new.ty),
+        (Type::Decimal { scale: old_scale, .. }, Type::Decimal { scale, .. }) => {
+            scale == old_scale && old.ty.layout() == new.ty.layout() && expr::is_lossless_cast(old.ty, new.ty)
+        }
+        _ => old.ty == new.ty,
+    };
+    is_widened && new.second_digits.unwrap_or(u8::MAX) >= old.second_digits.unwrap_or(u8::MAX)
+}
+
+/// If nobody has said how a table is to be distributed, a new key may, unless an older key would lose by that.
+fn let_new_key_choose(old: &Table, new: &mut Table) {
+    let is_new_hint = |key: &Index| !new.enforces(key) && old.keys().all(|other| other.id != key.id);
+    let Some(chosen) = distribution_for_keys(new).filter(|_| new.has_default_distribution) else { return };
+    let is_kept = |key: &Index| chosen.keeps_together(&key.columns);
+    if new.keys().any(|key| is_new_hint(key) && is_kept(key)) && new.enforced_keys().all(is_kept) {
+        new.distribution = chosen;
+    }
+}
+
+/// Whether rows that lie as `old` has them must move in order to lie as `new` has them.
+fn moves_rows(old: &Distribution, new: &Distribution) -> bool {
+    old != new && (*new != Distribution::Random || *old == Distribution::Replicated)
+}
+
+impl Binder<'_> {
+    /// Replaces a table's definition, and ends the statement.
+    pub(super) fn reshape(
+        &mut self,
+        tag: &'static str,
+        old: Arc<Table>,
+        mut new: Table,
+        rows: &RowChanges,
+        cascade: bool,
+    ) -> Result<Statement> {
+        let_new_key_choose(&old, &mut new);
+        self.note_hints(Some(&old), &new);
+        let is_rewritten =
+            !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
+        let mut copy = None;
+        if is_rewritten {
+            for partition in &mut new.partitioning.partitions {
+                partition.storage = StorageId(self.environment.fresh_id());
+            }
+            copy = Some(self.copy_rows(&old, &new, rows)?);
+            new.columns.iter_mut().for_each(|column| column.missing = Value::Null);
+        }
+        let new = Arc::new(new);
+        let assertions = if is_rewritten { Vec::new() } else { self.assertions(&old, &new)? };
+        let is_known = |key: &Index| {
+            old.enforced_keys().any(|other| other.id == key.id)
+                && !key.columns.iter().any(|column| rows.computed.contains_key(column))
+        };
+        let keys: Vec<_> = new.enforced_keys().filter(|key| !is_known(key)).map(|key| key.id).collect();
+        self.replace(Relation::Table(old.clone()), Relation::Table(new.clone()))?;
+        self.follow_with_sequences(&old, &new, cascade)?;
+        if copy.is_none() && assertions.is_empty() && keys.is_empty() {
+            return Ok(self.defined(tag));
+        }
+        version::require(FormatVersion::V2, "checking or rewriting a table's rows")?;
+        self.weaken_lock(new.id, LockMode::Modify);
+        let changes = std::mem::take(&mut self.changes);
+        Ok(Statement::Reshape(Reshape {
+            tag,
+            changes,
+            table: new,
+            copy,
+            reorganizes: rows.reorganizes,
+            assertions,
+            keys,
+        }))
+    }
+
+    fn copy_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
+        let (scan, source) = self.scan(old, None);
+        let mut given = Vec::new();
+        for (position, column) in new.columns.iter().enumerate() {
+            let stored = old.columns.iter().zip(&source.fields).find(|(stored, _)| stored.number == column.number);
+            let value = match (rows.computed.get(&column.number), stored) {
+                (Some(Some(using)), _) => {
+                    let level = Level { sources: vec![source.clone()], clause: Clause::Transform, ..Level::default() };
+                    self.in_level(level, |binder| binder.scalar(using))?
+                }
+                (_, Some((_, field))) => field.column.into(),
+                (Some(None), None) => self.default_in(new, column)?,
+                (None, None) => Expr::Literal(column.missing.clone(), column.ty),
+            };
+            let value = assign(value, column, "expression").map_err(|error| match error.state {
+                SqlState::DATATYPE_MISMATCH => {
+                    let message =
+                        format!("column \"{}\" cannot be cast automatically to type {}", column.name, column.ty);
+                    SqlError::new(error.state, message).hint("You might need to specify USING, with a cast.")
+                }
+                _ => error,
+            });
+            given.push((position, value?));
+        }
+        let mut checked = new.clone();
+        checked.checks.retain(|check| !check.is_unvalidated);
+        let (plan, _) = self.store_with_defaults(Logical::Scan(scan), &Arc::new(checked), given)?;
+        let count = self.count_rows(plan);
+        self.finish(count)
+    }
+
+    /// One for each NOT NULL and CHECK that the rows are not known to pass. Each is a plain filter, so zones may answer it.
+    fn assertions(&self, old: &Table, new: &Arc<Table>) -> Result<Vec<Assertion>> {
+        let relation = &new.name.name;
+        let mut assertions = Vec::new();
+        for (position, column) in new.columns.iter().enumerate().filter(|(_, column)| column.not_null) {
+            let before = old.columns.iter().find(|before| before.number == column.number);
+            if before.map_or(column.missing.is_null(), |before| !before.not_null) {
+                let mut binder = self.for_stored_text();
+                let (scan, row) = binder.scan(new, None);
+                let nulls = Logical::Scan(scan).filter(is_null(row.fields[position].column.into()));
+                let message = format!("column \"{}\" of relation \"{relation}\" contains null values", column.name);
+                assertions.push(Assertion::empty(
+                    nulls,
+                    binder.columns,
+                    SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
+                ));
+            }
+        }
+        for check in new.checks.iter().filter(|check| !check.is_unvalidated) {
+            if !old.checks.iter().any(|before| before.id == check.id && !before.is_unvalidated) {
+                let mut binder = self.for_stored_text();
+                let (scan, row) = binder.scan(new, None);
+                let violated = not(binder.check_condition(new, &check.condition, row)?);
+                let violations = binder.filter(Logical::Scan(scan), violated)?;
+                let message =
+                    format!("check constraint \"{}\" of relation \"{relation}\" is violated by some row", check.name);
+                assertions.push(Assertion::empty(
+                    violations,
+                    binder.columns,
+                    SqlError::new(SqlState::CHECK_VIOLATION, message),
+                ));
+            }
+        }
+        Ok(assertions)
+    }
+}

@@ -1,0 +1,133 @@
+//! MERGE: a join of the source to the target, whose rows are then [sent to](crate::branches) a delete, an update or an
+//! insert. All clauses of one kind share a branch, so a night makes no more files than an UPDATE and an INSERT would.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use expr::Expr;
+use model::catalog::Table;
+use model::{Result, SqlError, SqlState};
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+use crate::branches::{Split, action_number, first_of};
+use crate::scalar::is_null;
+use crate::scope::{Clause, Source, columns_of};
+use crate::syntax::ast::{self, MergeAction, Preserved};
+use crate::write::{Found, RowAddress};
+
+/// The join of a MERGE, as its branches need it.
+struct Joined<'a> {
+    table: &'a Arc<Table>,
+    clauses: &'a [ast::When],
+    address: RowAddress,
+    /// The target, and then the source's FROM items.
+    sources: Vec<Source>,
+}
+
+fn affected_twice() -> SqlError {
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
+        .hint("Ensure that not more than one source row matches any one target row.")
+}
+
+impl Joined<'_> {
+    /// The clauses of one kind, with their numbers.
+    fn clauses<'c, T>(&'c self, pick: impl Fn(&'c MergeAction) -> Option<T>) -> (Vec<usize>, Vec<T>) {
+        self.clauses.iter().enumerate().filter_map(|(number, when)| Some((number, pick(&when.action)?))).unzip()
+    }
+}
+
+impl Binder<'_> {
+    /// Outputs a row for each that it changes.
+    pub fn merge(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, merge: &ast::Merge) -> Result<Logical> {
+        let ast::Merge { source, on, clauses } = merge;
+        let source = self.cross_join_items(None, std::slice::from_ref(source))?;
+        let (scan, target, address) = self.scan_to_change(table, alias)?;
+        crate::scope::check_distinct_names(std::slice::from_ref(&target), &self.level().sources)?;
+        self.level().sources.insert(0, target);
+        let on = self.condition(Clause::On, on)?;
+        let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
+        let rows = self.plan_join(source, scan, if inserts { Preserved::Left } else { Preserved::Neither }, on)?;
+
+        let joined = Joined { table, clauses, address, sources: self.level().sources.clone() };
+        let action = self.choose_clause(&joined)?;
+        self.require_select_if_target_is_read(table);
+        let mut split = self.split(rows, action)?;
+        address.check_same_in_every_copy(table, split.rows())?;
+        if clauses.iter().all(|when| when.action == MergeAction::Nothing) {
+            return Ok(Logical::Values { columns: Vec::new(), rows: Vec::new() });
+        }
+        self.merge_deletes(&joined, &mut split);
+        self.merge_updates(&joined, &mut split)?;
+        self.merge_inserts(&joined, &mut split)?;
+        Ok(self.rejoin(split).0)
+    }
+
+    /// The number of the first clause that applies to a row of the join.
+    fn choose_clause(&mut self, joined: &Joined) -> Result<Expr> {
+        let mut matched = Vec::new();
+        let mut unmatched = Vec::new();
+        for (number, ast::When { is_matched, condition, .. }) in joined.clauses.iter().enumerate() {
+            let visible = joined.sources[usize::from(!is_matched)..].to_vec();
+            let bind = |condition| self.seeing(visible, |binder| binder.condition(Clause::When, condition));
+            let condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
+            if *is_matched { &mut matched } else { &mut unmatched }.push((condition, action_number(number)));
+        }
+        let branches = vec![(is_null(joined.address.row_id.into()), first_of(unmatched))];
+        Ok(Expr::Case { branches, otherwise: Box::new(first_of(matched)) })
+    }
+
+    fn merge_deletes(&mut self, joined: &Joined, split: &mut Split) {
+        let (numbers, _) = joined.clauses(|action| (*action == MergeAction::Delete).then_some(()));
+        if !numbers.is_empty() {
+            let (plan, branch) = self.branch(split, &numbers);
+            let found = Found { plan, address: joined.address.in_branch(&branch), if_repeated: Some(affected_twice()) };
+            split.add(self.delete_rows(found, joined.table), Vec::new());
+        }
+    }
+
+    fn merge_updates(&mut self, joined: &Joined, split: &mut Split) -> Result<()> {
+        let (numbers, lists) =
+            joined.clauses(|action| if let MergeAction::Update(list) = action { Some(list) } else { None });
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let (plan, branch) = self.branch(split, &numbers);
+        self.level().sources = branch.sources(&joined.sources);
+        let old = columns_of(&self.level().sources[0].fields);
+        let mut assigned: Vec<_> =
+            lists.into_iter().map(|list| self.assignments(joined.table, list)).collect::<Result<_>>()?;
+        let positions: Vec<_> = assigned.iter().flat_map(BTreeMap::keys).copied().collect();
+        let mut values = BTreeMap::new();
+        for position in positions {
+            values.entry(position).or_insert_with(|| {
+                let value = |list: &mut BTreeMap<_, _>| list.remove(&position).unwrap_or(old[position].into());
+                branch.by_action(numbers.iter().copied().zip(assigned.iter_mut().map(value)).collect())
+            });
+        }
+        let found = Found { plan, address: joined.address.in_branch(&branch), if_repeated: Some(affected_twice()) };
+        split.add(self.replace_rows(found, joined.table, old, values)?.0, Vec::new());
+        Ok(())
+    }
+
+    fn merge_inserts(&mut self, joined: &Joined, split: &mut Split) -> Result<()> {
+        let (numbers, lists) = joined.clauses(|action| {
+            if let MergeAction::Insert(columns, values) = action { Some((columns, values)) } else { None }
+        });
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let table = joined.table;
+        let (plan, branch) = self.branch(split, &numbers);
+        self.level().sources = branch.sources(&joined.sources[1..]);
+        let mut by_column = vec![Vec::new(); table.columns.len()];
+        for (number, (columns, values)) in numbers.into_iter().zip(lists) {
+            let given = self.in_clause(Clause::Values, |binder| binder.inserted_row(table, columns, values))?;
+            let row = self.with_defaults(table, given)?;
+            by_column.iter_mut().zip(row).for_each(|(values, value)| values.push((number, value)));
+        }
+        let row = by_column.into_iter().map(|values| branch.by_action(values)).enumerate().collect();
+        split.add(self.store_with_defaults(plan, table, row)?.0, Vec::new());
+        Ok(())
+    }
+}

@@ -1,0 +1,247 @@
+//! INSERT ... ON CONFLICT, as a join of the proposed rows to the table.
+//!
+//! PostgreSQL takes the rows one at a time, so a row may also conflict with an earlier one of the same statement. Here
+//! windows find those rows. "Earlier" goes by the order of VALUES, of ORDER BY or of a series, and is otherwise arbitrary.
+//!
+//! Invariant: the statement holds the table's key lock from before its snapshot, so no conflicting row commits unseen.
+
+use std::sync::Arc;
+
+use expr::{Column, CompareOp, Expr, SortKey};
+use itertools::Itertools;
+use model::catalog::{Constraint, Index, Privileges, Table, Timing};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use plan::WindowFunction;
+use plan::logical::{Check, JoinKind, Logical};
+
+use crate::assertion::{can_conflict, conflict, of_key};
+use crate::binder::Binder;
+use crate::branches::{action_number, first_of};
+use crate::column_names::column_position;
+use crate::scalar::{is_null, not};
+use crate::scope::{Clause, Source, columns_of};
+use crate::syntax::ast::{self, Arbiter};
+use crate::write::{Found, NewRows, row_of};
+
+const UPDATE: usize = 0;
+const INSERT: usize = 1;
+
+fn affected_twice() -> SqlError {
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+        .hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+}
+
+/// A condition that raises an error for any row that evaluates it.
+fn fail(error: &SqlError) -> Result<Expr> {
+    let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
+    expr::call("(fail)", vec![text(error.state.as_str()), text(&error.message)])
+}
+
+fn ascending(expr: Expr) -> SortKey {
+    SortKey { expr, descending: false, nulls_first: false }
+}
+
+fn keys_of(values: &[Column]) -> Vec<Expr> {
+    values.iter().map(|value| expr::key_of((*value).into())).collect()
+}
+
+/// The enforced keys that a clause means. Of several over the same columns, the strictest will do.
+fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
+    let named: Vec<_> = match arbiter {
+        Arbiter::Any => table.enforced_keys().collect(),
+        Arbiter::Columns(names) => {
+            let number = |name: &String| Ok(table.columns[column_position(table, name)?].number);
+            let numbers = names.iter().map(number).collect::<Result<std::collections::BTreeSet<_>>>()?;
+            let keys = table.keys().filter(|key| key.columns.iter().sorted().dedup().eq(&numbers));
+            let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+            let key = keys.max_by_key(|key| (key.timing() != Timing::Immediate, key.nulls_are_equal()));
+            vec![key.ok_or_else(|| SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))?]
+        }
+        Arbiter::Constraint(name) => match table.constraints().find(|constraint| constraint.name() == name) {
+            Some(Constraint::Key(key, _)) => vec![key],
+            Some(_) => {
+                let message = "constraint in ON CONFLICT clause has no associated index";
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+            None => {
+                let message = format!("constraint \"{name}\" for table \"{}\" does not exist", table.name.name);
+                return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+            }
+        },
+    };
+    if let Some(hint) = named.iter().find(|key| !table.enforces(key)) {
+        return Err(SqlError::unsupported(format!(
+            "ON CONFLICT with the key \"{}\", which is not enforced,",
+            hint.name
+        ))
+        .hint("Distribute the table by the key's columns, or use MERGE."));
+    }
+    if named.iter().any(|key| key.timing() != Timing::Immediate) {
+        let message = "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters";
+        return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+    }
+    Ok(named)
+}
+
+impl Binder<'_> {
+    /// Returns the rows that were inserted or updated.
+    pub fn insert_on_conflict(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        mut rows: NewRows,
+        clause: &ast::OnConflict,
+    ) -> Result<NewRows> {
+        let arbiters = arbiters(table, &clause.arbiter)?;
+        let Some(key_lock) = table.key_lock() else { return self.store_rows(rows, table) };
+        self.lock(key_lock, LockMode::Modify);
+        if clause.arbiter != Arbiter::Any {
+            self.require_on_rows(table.id, Privileges::SELECT);
+        }
+        // As in PostgreSQL, even a row that will not be inserted must pass the table's other constraints.
+        let checks = self.row_checks(table, &rows.values)?;
+        let failures = checks.into_iter().map(|check| Ok((check.violated, fail(&check.error)?)));
+        let branches = failures.collect::<Result<Vec<_>>>()?;
+        if !branches.is_empty() {
+            let passes = Expr::Case { branches, otherwise: Box::new(Expr::TRUE) };
+            rows.plan = self.attach(rows.plan, [&passes])?.filter(passes);
+        }
+        self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
+        match &clause.update {
+            Some((assignments, condition)) => {
+                self.upsert(table, alias, rows, arbiters[0], assignments, condition.as_ref())
+            }
+            None => self.insert_new_keys(table, rows, &arbiters),
+        }
+    }
+
+    fn insert_new_keys(&mut self, table: &Arc<Table>, mut rows: NewRows, keys: &[&Index]) -> Result<NewRows> {
+        for key in keys {
+            let (scan, stored) = self.scan(table, None);
+            let stored = of_key(table, key, &columns_of(&stored.fields));
+            let conflicts = conflict(key, &of_key(table, key, &rows.values), &stored)?;
+            rows.plan = rows.plan.join(JoinKind::Anti, Logical::Scan(scan), conflicts);
+        }
+        if !rows.plan.has_at_most_one_row() {
+            rows = self.first_of_each_key(table, rows, keys)?;
+        }
+        self.store_rows(rows, table)
+    }
+
+    /// Keeps the rows that conflict with no earlier one, and drops those that conflict with a row that is kept.
+    ///
+    /// With several keys, a row may conflict only with rows that are dropped. Whether it is kept then depends on a chain of
+    /// any length, so that is refused.
+    fn first_of_each_key(&mut self, table: &Table, rows: NewRows, keys: &[&Index]) -> Result<NewRows> {
+        let NewRows { mut plan, values, order } = rows;
+        // All the windows must agree on one order.
+        let mut total_order = order.clone();
+        if keys.len() > 1 {
+            total_order.extend(keys.iter().flat_map(|key| keys_of(&of_key(table, key, &values))).map(ascending));
+        }
+        let mut places = Vec::new();
+        for key in keys {
+            let key_values = of_key(table, key, &values);
+            let number;
+            (plan, number) =
+                self.number_rows(plan, WindowFunction::RowNumber, keys_of(&key_values), total_order.clone());
+            let is_later = expr::compare(CompareOp::Gt, number.clone(), Expr::bigint(1))?;
+            let repeats = Expr::all(vec![is_later, can_conflict(key, &key_values)]);
+            total_order.push(ascending(number.clone()));
+            places.push((key_values, number, repeats));
+        }
+        let is_kept = Expr::all(places.iter().map(|(.., repeats)| not(repeats.clone())).collect());
+        if keys.len() == 1 {
+            return Ok(NewRows { plan: plan.filter(is_kept), values, order });
+        }
+        let one_if_kept =
+            Expr::Case { branches: vec![(is_kept.clone(), Expr::bigint(1))], otherwise: Expr::bigint(0).into() };
+        let mut branches = vec![(is_kept, Expr::TRUE)];
+        for (key_values, number, repeats) in places {
+            let first = WindowFunction::FirstValue(one_if_kept.clone());
+            let of_first;
+            (plan, of_first) = self.number_rows(plan, first, keys_of(&key_values), vec![ascending(number)]);
+            branches.push((
+                Expr::all(vec![repeats, expr::compare(CompareOp::Eq, of_first, Expr::bigint(1))?]),
+                Expr::FALSE,
+            ));
+        }
+        let chain =
+            SqlError::unsupported("ON CONFLICT DO NOTHING of rows that conflict in a chain through several keys");
+        Ok(NewRows { plan: plan.filter(Expr::Case { branches, otherwise: Box::new(fail(&chain)?) }), values, order })
+    }
+
+    fn upsert(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        rows: NewRows,
+        key: &Index,
+        assignments: &[ast::Assignment],
+        condition: Option<&ast::Expr>,
+    ) -> Result<NewRows> {
+        self.lock(table.id, LockMode::Modify);
+        self.require_on_rows(table.id, Privileges::UPDATE);
+        let NewRows { plan, values, order } = rows;
+        let (plan, is_followed) = self.mark_followed(plan, key, &of_key(table, key, &values), &order)?;
+        let (scan, target, address) = self.scan_to_change(table, alias)?;
+        let old = columns_of(&target.fields);
+        let conflicts = conflict(key, &of_key(table, key, &values), &of_key(table, key, &old))?;
+        let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, &values) }];
+        self.level().sources.clone_from(&sources);
+        let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
+        let is_new = is_null(address.row_id.into());
+        let action = first_of(vec![(is_new, action_number(INSERT)), (condition, action_number(UPDATE))]);
+        let mut split = self.split(plan.join(JoinKind::Left, scan, conflicts), action)?;
+        address.check_same_in_every_copy(table, split.rows())?;
+
+        let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
+        for action in [UPDATE, INSERT] {
+            let (plan, branch) = self.branch(&split, &[action]);
+            let (mut write, row) = if action == UPDATE {
+                self.level().sources = branch.sources(&sources);
+                let assigned = self.assignments(table, assignments)?;
+                if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
+                    self.target_of(table).arbiters.clear();
+                }
+                let found = Found { plan, address: address.in_branch(&branch), if_repeated: Some(affected_twice()) };
+                self.replace_rows(found, table, branch.columns(&old), assigned)?
+            } else {
+                self.store(plan, table, branch.columns(&values))?
+            };
+            if let Logical::Insert { checks, .. } = &mut write {
+                checks.push(Check { violated: branch.column(is_followed).into(), error: affected_twice() });
+            }
+            split.add(write, [columns_of(&row.fields), branch.columns(&ordinals)].concat());
+        }
+        let (plan, mut values) = self.rejoin(split);
+        let ordinals = values.split_off(table.columns.len());
+        let order =
+            order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();
+        Ok(NewRows { plan, values, order })
+    }
+
+    /// Adds a column that says whether a later row has the same key. That one would meet this one's work, which is an error.
+    fn mark_followed(
+        &mut self,
+        plan: Logical,
+        key: &Index,
+        values: &[Column],
+        order: &[SortKey],
+    ) -> Result<(Logical, Column)> {
+        let mark = self.columns.add("is_followed", Type::Bool);
+        if plan.has_at_most_one_row() {
+            return Ok((plan.extend(vec![(mark, Expr::FALSE)]), mark));
+        }
+        let reversed = |key: &SortKey| SortKey {
+            expr: key.expr.clone(),
+            descending: !key.descending,
+            nulls_first: !key.nulls_first,
+        };
+        let backwards = order.iter().map(reversed).collect();
+        let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, keys_of(values), backwards);
+        let is_followed =
+            Expr::all(vec![expr::compare(CompareOp::Gt, number, Expr::bigint(1))?, can_conflict(key, values)]);
+        Ok((plan.extend(vec![(mark, is_followed)]), mark))
+    }
+}

@@ -1,0 +1,93 @@
+//! `nextval` and its kin, and reading a sequence as a table.
+//!
+//! Rights are checked when a function runs, as in PostgreSQL, since only then is every sequence known.
+
+use expr::{Coercion, Expr};
+use model::version::{self, FormatVersion};
+use model::{ObjectId, Registry, Result, SqlError, SqlState, Type, Value};
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+use crate::scalar::{coerce_or, no_such_function};
+use crate::scope::{Field, Source};
+
+/// The sequences that a statement advances, and those whose `currval` it reads. `None` may be any.
+#[derive(Default)]
+pub(crate) struct SequenceUses {
+    advanced: Vec<Option<Value>>,
+    read: Vec<Option<Value>>,
+}
+
+impl SequenceUses {
+    /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
+    pub fn check_order(&self, plan: &Logical) -> Result<()> {
+        let may_be_advanced = |read: &Option<Value>| {
+            self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
+        };
+        if self.read.iter().any(may_be_advanced) && (!plan.has_at_most_one_row() || has_write(plan)) {
+            return Err(SqlError::unsupported(
+                "currval or lastval beside nextval, in a write or in a query of many rows,",
+            )
+            .hint("Call nextval in a subquery, or use RETURNING."));
+        }
+        Ok(())
+    }
+}
+
+fn has_write(plan: &Logical) -> bool {
+    plan.writes() || plan.inputs().into_iter().any(has_write)
+}
+
+pub(crate) fn uses_sequence(expr: &Expr) -> bool {
+    const NAMES: [&str; 4] = ["(nextval)", "(setval)", "(currval)", "(lastval)"];
+    let mut is_used = false;
+    expr.visit(&mut |part| is_used |= matches!(part, Expr::Call { name, .. } if NAMES.contains(&&**name)));
+    is_used
+}
+
+fn oid_literal(sequence: ObjectId) -> Expr {
+    Expr::Literal(Value::Int(sequence.0.into()), Type::Oid)
+}
+
+impl Binder<'_> {
+    pub fn sequence_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        version::require(FormatVersion::V2, name)?;
+        let unknown = no_such_function(name, &args);
+        let mut sequence = None;
+        if let Some(first) = args.first_mut() {
+            let named = std::mem::replace(first, Expr::TRUE);
+            let named = coerce_or(named, Type::Reg(Registry::Class), Coercion::Implicit, |_| unknown.clone())?;
+            *first = expr::coerce(named, Type::Oid, Coercion::Explicit)?;
+            // A segment has no catalog, and so must be given the number.
+            sequence = if first.is_volatile() { None } else { self.constant(first)? };
+            if let Some(oid) = &sequence {
+                *first = Expr::Literal(oid.clone(), Type::Oid);
+            }
+        }
+        match name {
+            "nextval" => self.sequence_uses.advanced.push(sequence),
+            "currval" | "lastval" => self.sequence_uses.read.push(sequence),
+            _ => {}
+        }
+        let call = expr::call(&format!("({name})"), args);
+        call.map_err(|error| if error.state == SqlState::UNDEFINED_FUNCTION { unknown } else { error })
+    }
+
+    pub fn next_identity(&mut self, sequence: ObjectId) -> Result<Expr> {
+        self.sequence_uses.advanced.push(Some(Value::Int(sequence.0.into())));
+        expr::call("(identity)", vec![oid_literal(sequence)])
+    }
+
+    /// `log_cnt` counts values of PostgreSQL's own reserve.
+    pub fn read_sequence(&mut self, sequence: ObjectId) -> Result<(Logical, Source)> {
+        let ask = |function| expr::call(function, vec![oid_literal(sequence)]);
+        let outputs =
+            [("last_value", ask("(last_value)")?), ("log_cnt", Expr::bigint(0)), ("is_called", ask("(is_called)")?)];
+        let names = outputs.each_ref().map(|(name, _)| (*name).to_owned());
+        let (plan, columns) = self.project(Logical::unit(), outputs)?;
+        Ok((
+            plan,
+            Source::anonymous(names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect()),
+        ))
+    }
+}

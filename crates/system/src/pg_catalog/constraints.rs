@@ -1,0 +1,133 @@
+//! Checks, keys and foreign keys. A key that is only a hint is listed like any other, since tools join by it.
+
+use expr::quote_identifier;
+use model::Type::{self, Bool, Oid, Text};
+use model::catalog::{CheckConstraint, Constraint, ForeignKey, Index, KeyKind, ReferentialAction, Relation, Timing};
+use model::{ColumnNumber, Result, Value};
+
+use super::{NO_OID, expression};
+use crate::snapshot::constraints;
+use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_CONSTRAINT],
+    functions: &[
+        function("pg_get_constraintdef", &[Oid], Text, definition),
+        function("pg_get_constraintdef", &[Oid, Bool], Text, definition),
+    ],
+};
+
+fn as_foreign(constraint: Constraint<'_>) -> Option<&ForeignKey> {
+    if let Constraint::Foreign(foreign) = constraint { Some(foreign) } else { None }
+}
+
+fn numbers(columns: Vec<ColumnNumber>) -> Option<Value> {
+    (!columns.is_empty()).then(|| array(Type::INT2_ARRAY, columns))
+}
+
+/// The key over the columns that a foreign key refers to, if there is one.
+pub fn referenced_key<'a>(snapshot: &'a Snapshot, foreign: &ForeignKey) -> Option<(&'a Relation, &'a Index)> {
+    let table = snapshot.catalog.get(foreign.table)?;
+    let is_it = |key: &&Index| {
+        key.columns.len() == foreign.referenced.len() && key.columns.iter().all(|it| foreign.referenced.contains(it))
+    };
+    Some((table, table.as_table()?.keys().find(is_it)?))
+}
+
+pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
+    for &(table, constraint) in constraints(snapshot.catalog.relations()) => {
+        oid: Oid = constraint.id(),
+        conname: Name = constraint.name(),
+        connamespace: Oid = snapshot.schema_of(table),
+        contype: InternalChar = match constraint {
+            Constraint::Check(_) => 'c',
+            Constraint::Key(_, key) if key.kind == KeyKind::Primary => 'p',
+            Constraint::Key(..) => 'u',
+            Constraint::Foreign(_) => 'f',
+        },
+        condeferrable: Bool = constraint.timing() != Timing::Immediate,
+        condeferred: Bool = constraint.timing() == Timing::Deferred,
+        convalidated: Bool = !matches!(constraint, Constraint::Check(check) if check.is_unvalidated),
+        conrelid: Oid = table.id(),
+        contypid: Oid = NO_OID,
+        conindid: Oid = match constraint {
+            Constraint::Check(_) => NO_OID,
+            Constraint::Key(index, _) => index.id.0,
+            Constraint::Foreign(foreign) => referenced_key(snapshot, foreign).map_or(NO_OID, |(_, key)| key.id.0),
+        },
+        conparentid: Oid = NO_OID,
+        confrelid: Oid = as_foreign(constraint).map_or(NO_OID, |foreign| foreign.table.0),
+        confupdtype: InternalChar = as_foreign(constraint).map_or(' ', |foreign| foreign.options.on_update.letter()),
+        confdeltype: InternalChar = as_foreign(constraint).map_or(' ', |foreign| foreign.options.on_delete.letter()),
+        confmatchtype: InternalChar =
+            as_foreign(constraint).map_or(' ', |foreign| if foreign.options.is_match_full { 'f' } else { 's' }),
+        conislocal: Bool = true,
+        coninhcount: Int4 = 0,
+        connoinherit: Bool = !matches!(constraint, Constraint::Check(_)),
+        conkey: INT2_ARRAY = numbers(constraint.columns(table.columns())),
+        confkey: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.referenced.clone())),
+        conpfeqop: OID_ARRAY = NULL,
+        conppeqop: OID_ARRAY = NULL,
+        conffeqop: OID_ARRAY = NULL,
+        confdelsetcols: INT2_ARRAY = NULL,
+        conexclop: OID_ARRAY = NULL,
+        conbin: NodeTree = match constraint {
+            Constraint::Check(check) => expression(snapshot, table, &check.condition, false),
+            _ => None,
+        },
+    }
+);
+
+fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let spell = |(table, constraint): (&Relation, Constraint)| {
+        let rule = match constraint {
+            Constraint::Check(check) => format!("CHECK {}", check_clause(snapshot, table, check, args.is_true(1))?),
+            Constraint::Key(index, key) => {
+                let words = match key.kind {
+                    KeyKind::Primary => "PRIMARY KEY",
+                    _ if key.nulls_are_equal => "UNIQUE NULLS NOT DISTINCT",
+                    _ => "UNIQUE",
+                };
+                format!("{words} ({})", column_list(table, &index.columns))
+            }
+            Constraint::Foreign(foreign) => foreign_key(snapshot, table, foreign)?,
+        };
+        Some(match constraint.timing() {
+            Timing::Immediate => rule,
+            Timing::Deferrable => rule + " DEFERRABLE",
+            Timing::Deferred => rule + " DEFERRABLE INITIALLY DEFERRED",
+        })
+    };
+    Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
+}
+
+pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
+    let validity = if check.is_unvalidated { " NOT VALID" } else { "" };
+    Some(format!("({}){validity}", expression(snapshot, table, &check.condition, is_pretty)?))
+}
+
+fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> Option<String> {
+    let other = snapshot.catalog.get(foreign.table)?;
+    let mut sql = format!(
+        "FOREIGN KEY ({}) REFERENCES {}({})",
+        column_list(table, &foreign.columns),
+        snapshot.spell_relation(other),
+        column_list(other, &foreign.referenced)
+    );
+    if foreign.options.is_match_full {
+        sql += " MATCH FULL";
+    }
+    for (event, action) in [("UPDATE", foreign.options.on_update), ("DELETE", foreign.options.on_delete)] {
+        if action != ReferentialAction::NoAction {
+            sql += &format!(" ON {event} {}", action.sql());
+        }
+    }
+    Some(sql)
+}
+
+fn column_list(table: &Relation, numbers: &[ColumnNumber]) -> String {
+    let column = |number: &ColumnNumber| table.columns().iter().find(|column| column.number == *number);
+    numbers.iter().filter_map(column).map(|column| quote_identifier(&column.name)).collect::<Vec<_>>().join(", ")
+}
