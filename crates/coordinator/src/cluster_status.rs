@@ -15,13 +15,15 @@ use model::call::{Call, Lane};
 use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
+use protocol::{ClusterLayout, ClusterState, Command, Member, Patience, Place, Watermark};
+use tokio::time::timeout;
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
+const STANDBY_PATIENCE: Duration = Duration::from_secs(2);
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the log says to one host.
@@ -51,6 +53,7 @@ impl Call for AwaitAssignment {
 }
 
 /// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no heartbeats.
+/// The leader assigns it again if the segment has no primary.
 pub struct CheckWatermark {
     /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
     pub config_digest: ConfigDigest,
@@ -60,7 +63,8 @@ pub struct CheckWatermark {
 }
 
 impl Call for CheckWatermark {
-    /// Whether the log knows this watermark, and every other that its leader has met.
+    /// Whether the copy may be deleted: the log knows this watermark and every other that its leader has met, and two
+    /// whole members have answered since the question came.
     type Reply = bool;
     const NAME: &'static str = "check_watermark";
     const LANE: Lane = Lane::Control;
@@ -196,7 +200,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
                 return Err(impossible());
             }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
-            Ok(leader.confirm_and_check_log().await?.is_none())
+            if leader.confirm_and_check_log().await?.is_some() {
+                return Ok(false);
+            }
+            leader.recall_copy_if_needed(segment, host).await;
+            Ok(leader.finds_two_whole_members(segment).await)
         }
     });
     let asked = coordinator.clone();
@@ -222,14 +230,40 @@ impl Leader {
         roster
     }
 
+    /// Starts a dropped copy again if its segment has no primary. Its host has kept the folder, which may be the last
+    /// whole one. If the proposal fails, the host's next question repeats it.
+    async fn recall_copy_if_needed(&self, segment: SegmentId, host: HostId) {
+        if self.applied().state.membership(segment).primary.is_none() {
+            tracing::info!("recalling the copy of segment {segment} that host {host} has kept");
+            self.log.propose(self.term(), vec![Command::AddCopy { segment, host }]).await;
+        }
+    }
+
+    /// Unlike the status, which gives a copy the benefit of the doubt while the cluster runs late, this takes no silence
+    /// for an answer.
+    async fn finds_two_whole_members(&self, segment: SegmentId) -> bool {
+        let asked = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE).await;
+        let state = &self.applied().state;
+        let membership = state.membership(segment);
+        let has_answered = |member: Member| self.heartbeats.has_answered_since((segment, member.place), asked);
+        [membership.primary, membership.mirror].into_iter().all(|member| member.is_some_and(has_answered))
+            && self.heartbeats.has_two_whole_copies(state, segment)
+    }
+
     async fn cluster_status(&self) -> Result<ClusterStatus> {
         let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
-        let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
+        // The caller waits longer only for a leader that is itself starved.
+        let limit = Patience::given(peers.punctuality.own_lateness()).stretch(STANDBY_PATIENCE);
+        let if_answering = async |peer| timeout(limit, self.log.term_of(peer)).await.ok()?.map(|_| peer);
+        let standbys = join_all(peers.others().map(if_answering));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
         let mut roster = self.roster();
-        for copy in &mut roster.copies {
-            copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+        // While the whole cluster is running late, missing the roll call says nothing about a copy.
+        if self.heartbeats.patience().is_ordinary() {
+            for copy in &mut roster.copies {
+                copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+            }
         }
         let standbys = standbys.into_iter().flatten().collect();
         let state = &self.applied().state;

@@ -19,6 +19,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod ended;
 mod failure_detector;
 mod format;
 mod layout;
@@ -27,6 +28,7 @@ mod membership;
 mod messages;
 mod outage;
 mod outcomes;
+mod patience;
 mod probes;
 mod read_balancer;
 mod replica;
@@ -43,11 +45,12 @@ pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
+pub use patience::{Lateness, Patience};
 pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
-pub use takeover::{Label, Reception, TenureHistory, WorkPosition};
+pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timing::HEARTBEAT;
 pub use witnesses::{WITNESS_PATIENCE, WitnessUpdate, Witnesses};
 pub use write_gate::WriteGate;

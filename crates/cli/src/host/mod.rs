@@ -10,6 +10,7 @@
 mod child;
 mod discovery;
 pub mod machine;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -112,6 +113,7 @@ pub async fn run(options: Options) -> Result<()> {
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     answer_about_versions(&network, &config, &folder);
+    starvation::answer_about_starvation(&network, &folder);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);
@@ -236,11 +238,12 @@ impl Children {
             let mut unassigned = self.folder.stored_segments().unwrap_or_default();
             unassigned.retain(|segment| self.running.keys().all(|(kept, _)| kept != segment));
             for segment in unassigned {
-                let is_known = self.log_knows(network, config, host, segment).await.unwrap_or_else(|error| {
-                    tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
-                    false
-                });
-                if !is_known {
+                let may_delete =
+                    self.leader_allows_deletion(network, config, host, segment).await.unwrap_or_else(|error| {
+                        tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
+                        false
+                    });
+                if !may_delete {
                     continue;
                 }
                 let cluster_status = leader::ask(network, config, &GetClusterStatus, ASSIGNMENT_PATIENCE).await;
@@ -258,8 +261,8 @@ impl Children {
         }
     }
 
-    /// Whether the leader confirms that its log knows everything in a segment's folder.
-    async fn log_knows(
+    /// Whether the leader confirms that its log knows everything in a segment's folder, and that two members have it.
+    async fn leader_allows_deletion(
         &self,
         network: &Arc<Network>,
         config: &ClusterConfig,
