@@ -7,6 +7,7 @@ mod coordinators;
 mod copies;
 mod damage;
 mod failover;
+mod keys;
 mod layout;
 mod loading;
 mod logins;

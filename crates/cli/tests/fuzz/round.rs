@@ -407,6 +407,8 @@ impl Round {
         let is_certain = match purpose {
             Purpose::Mistake(_) => true,
             _ if !is_caused_by_data(code) => true,
+            // Only a MERGE that also deletes could make room for a key after PostgreSQL has refused it.
+            _ if code == "23505" && got.is_none() && !sql.contains("THEN DELETE") => true,
             Purpose::Answer => false,
             Purpose::Trap { premise: None } => true,
             Purpose::Trap { premise: Some(premise) } => {

@@ -40,6 +40,8 @@ pub struct Table {
     pub distribution: String,
     /// CREATE TABLE, without the distribution.
     pub definition: String,
+    /// The positions of the columns of its unique key, if it has one. They are `id` and the distribution key.
+    pub key: Vec<usize>,
     /// Several inserts, for several files, and perhaps a delete and an update. Half of the tables are written
     /// from re-encoded batches.
     pub filling: Vec<String>,
@@ -113,8 +115,28 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         let default = kind.of_number(dice.pick(&["0", "1", "3", "NULL::int"]));
         filling.push(format!("ALTER TABLE {name} ADD h {} DEFAULT {default}", kind.types()[0]));
     }
+    let mut key = Vec::new();
+    if distribution != "RANDOMLY" && (rows + files) % 5 < 2 {
+        let hashed: Vec<_> = distribution.split(['(', ')', ',', ' ']).collect();
+        key.extend((0..columns.len()).filter(|at| *at == 0 || hashed.contains(&columns[*at].sql.as_str())));
+        let names: Vec<_> = key.iter().map(|at| columns[*at].sql.as_str()).collect();
+        let nulls = if files == 3 { "NULLS NOT DISTINCT " } else { "" };
+        let constraint = format!("UNIQUE {nulls}({})", names.join(", "));
+        if files % 2 == 0 {
+            declarations.push(constraint);
+        } else {
+            filling.push(format!("ALTER TABLE {name} ADD {constraint}"));
+        }
+    }
     let definition = format!("CREATE TABLE {name} ({})", declarations.join(", "));
-    Table { relation: Relation { sql: name, columns, rows: rows as f64 }, types, distribution, definition, filling }
+    Table {
+        relation: Relation { sql: name, columns, rows: rows as f64 },
+        types,
+        distribution,
+        definition,
+        key,
+        filling,
+    }
 }
 
 /// An expression of the row's number `n`, and the share of its commonest value.

@@ -6,6 +6,7 @@ mod clients;
 mod close;
 mod console;
 mod drivers;
+mod keys;
 mod memory;
 mod narrow;
 mod outside;
@@ -24,9 +25,13 @@ const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Runs a script in the Python environment that `scripts/test` makes, and returns what it printed.
 async fn python(script: &str, arguments: &[&str]) -> String {
-    let mut command = tokio::process::Command::new(format!("{REPOSITORY}/.venv/bin/python"));
+    python_in(".venv", script, arguments).await
+}
+
+async fn python_in(environment: &str, script: &str, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::new(format!("{REPOSITORY}/{environment}/bin/python"));
     command.current_dir(REPOSITORY).arg(script).args(arguments).kill_on_drop(true);
-    let output = command.output().await.expect("Python is in .venv; scripts/test puts it there");
+    let output = command.output().await.expect("scripts/test makes the Python environments");
     let printed = String::from_utf8_lossy(&output.stdout).into_owned();
     assert!(output.status.success(), "{script} failed:\n{printed}\n{}", String::from_utf8_lossy(&output.stderr));
     printed

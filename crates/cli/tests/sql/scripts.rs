@@ -163,12 +163,13 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
     failures
 }
 
-/// Whether it is a single query, and the script is not in a transaction of its own.
+/// Whether it is a single query that a rollback would undo, and the script is not in a transaction of its own.
 async fn can_be_view(sql: &str, reference: &mut Wire) -> bool {
     let is_query = ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|start| sql.trim_start().starts_with(start));
     let is_outside = Reply::Row(vec![Some(b"t".to_vec())]);
     is_query
         && sql.matches(';').count() == 1
+        && !sql.contains("nextval(")
         && reference.query("SELECT now() = statement_timestamp()").await.contains(&is_outside)
 }
 

@@ -183,6 +183,7 @@ impl Binder<'_> {
         if clauses.ty.is_some() {
             return Err(syntax_error("conflicting or redundant options"));
         }
+        range_of(column.ty)?;
         let problem = match table.identity(column.number) {
             _ if !column.not_null => Some("must be declared NOT NULL before identity can be added"),
             Some(_) => Some("is already an identity column"),

@@ -1,4 +1,4 @@
-//! The JDBC and ADBC drivers. Each has a program that prints what it sees, which must be what it sees of PostgreSQL.
+//! The JDBC and ADBC drivers, dbt and SQLMesh. Each has a program that prints what it sees, which must be what it sees of PostgreSQL.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -8,11 +8,13 @@ use testbed::{Cluster, Postgres, Role};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
-use crate::{LEDGERLINE, REPOSITORY, python};
+use crate::{LEDGERLINE, REPOSITORY, python, python_in};
 
 const PROGRAMS: &str = "crates/cli/tests/sql/drivers";
 /// `scripts/test` puts it there.
 const JDBC_DRIVER: &str = "target/postgresql-42.7.15.jar";
+/// And makes this Python environment for dbt and SQLMesh, which want other versions of some libraries than `.venv` has.
+const TRANSFORMERS: &str = "target/transformers";
 
 fn java(program: &str, dsn: &str, options: &str) -> Command {
     let (user, address) = dsn.trim_start_matches("postgresql://").split_once('@').unwrap();
@@ -51,6 +53,20 @@ async fn jdbc_batches_prepares_fetches_and_reads_metadata() {
 #[tokio::test]
 async fn adbc_copies_arrow_both_ways_and_lists_objects() {
     assert_sees_the_same_of_both(async |dsn| python(&format!("{PROGRAMS}/with_adbc.py"), &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn dbt_merges_a_model_and_a_snapshot_night_after_night() {
+    assert_sees_the_same_of_both(async |dsn| python_in(TRANSFORMERS, &format!("{PROGRAMS}/with_dbt.py"), &[dsn]).await)
+        .await;
+}
+
+#[tokio::test]
+async fn sqlmesh_keeps_its_state_applies_plans_and_runs() {
+    assert_sees_the_same_of_both(async |dsn| {
+        python_in(TRANSFORMERS, &format!("{PROGRAMS}/with_sqlmesh.py"), &[dsn]).await
+    })
+    .await;
 }
 
 #[tokio::test]

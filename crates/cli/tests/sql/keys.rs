@@ -1,0 +1,203 @@
+//! Keys, sequences and ALTER among sessions that run at the same time, and on tables that do not fit in memory.
+
+use futures::future::join_all;
+use testbed::{Cluster, Session, eventually, sqlstate};
+
+use crate::LEDGERLINE;
+
+async fn two_sessions() -> (Cluster, Session, Session) {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (first, second) = (cluster.connect().await, cluster.connect().await);
+    first
+        .run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT i, 0 FROM generate_series(1, 100) i")
+        .await;
+    second.run("SET statement_timeout = '120s'").await;
+    (cluster, first, second)
+}
+
+async fn assert_fails(session: &Session, sql: &str, state: &str) {
+    let error = session.error(sql).await;
+    assert!(error.starts_with(state), "{sql}: {error}");
+}
+
+async fn await_a_waiter(session: &Session) {
+    let waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    eventually("a session waits for a lock", async || (session.value(waiters).await == "1").then_some(())).await;
+}
+
+#[tokio::test]
+async fn of_two_writers_of_one_key_the_first_to_commit_wins_and_neither_waits() {
+    let (_cluster, first, second) = two_sessions().await;
+    // The larger load is checked again from the other writer's rows, and the smaller from its own.
+    for (start, rows) in [(1_000, 1), (2_000, 120_000)] {
+        first.run(&format!("BEGIN; INSERT INTO t SELECT {start} + i, 1 FROM generate_series(1, {rows}) i")).await;
+        second.run(&format!("INSERT INTO t VALUES ({start} + 1, 2)")).await;
+        assert_fails(&first, "COMMIT", "23505").await;
+    }
+    first.run("BEGIN; UPDATE t SET id = 500 WHERE id = 1").await;
+    second.run("INSERT INTO t VALUES (500, 2)").await;
+    assert_fails(&first, "COMMIT", "23505").await;
+
+    // A rewrite mixes the other writer's rows with the transaction's own.
+    first.run("BEGIN; INSERT INTO t SELECT 3000 + i, 1 FROM generate_series(1, 120000) i").await;
+    second.run("INSERT INTO t VALUES (3001, 2)").await;
+    assert_fails(&first, "ALTER TABLE t ALTER n TYPE bigint; COMMIT", "23505").await;
+    first.run("ROLLBACK").await;
+
+    first.run("BEGIN; INSERT INTO t VALUES (600, 1); SAVEPOINT s; INSERT INTO t VALUES (700, 1)").await;
+    second.run("INSERT INTO t VALUES (700, 2)").await;
+    first.run("ROLLBACK TO s; COMMIT").await;
+    assert_eq!(second.value("SELECT count(*), count(DISTINCT id), sum(n) FROM t").await, "106|106|11");
+}
+
+#[tokio::test]
+async fn racing_inserts_and_upserts_keep_each_key_once_and_lose_no_count() {
+    let (cluster, session, _) = two_sessions().await;
+    let clerk = async |number: usize| {
+        let clerk = cluster.connect().await;
+        let mut counted = 0;
+        for id in 1_000..1_025 {
+            let insert = format!("INSERT INTO t VALUES ({id}, 1)");
+            let sql = match number % 4 {
+                0 => insert,
+                1 => format!("BEGIN; {insert}; COMMIT"),
+                2 => format!("{insert} ON CONFLICT (id) DO UPDATE SET n = t.n + 1"),
+                _ => format!(
+                    "MERGE INTO t USING (SELECT {id} AS i) s ON id = i \
+                     WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (i, 1)"
+                ),
+            };
+            match clerk.try_rows(&sql).await {
+                Ok(_) => counted += 1,
+                Err(error) => assert!(sqlstate(&error) == Some("23505") && number % 4 != 2, "{sql}: {error:?}"),
+            }
+            clerk.run("ROLLBACK").await;
+        }
+        counted
+    };
+    let counted: usize = join_all((0..8).map(clerk)).await.into_iter().sum();
+    assert_eq!(session.value("SELECT count(*), sum(n) FROM t WHERE id >= 1000").await, format!("25|{counted}"));
+}
+
+#[tokio::test]
+async fn repeatable_read_checks_its_keys_against_rows_that_it_cannot_see() {
+    let (_cluster, old, other) = two_sessions().await;
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t";
+    for (id, clause, state) in [(200, "", "23505"), (201, "ON CONFLICT DO NOTHING", "40001")] {
+        old.run(begin).await;
+        other.run(&format!("INSERT INTO t VALUES ({id}, 0)")).await;
+        assert_fails(&old, &format!("INSERT INTO t VALUES ({id}, 1) {clause}"), state).await;
+        old.run("ROLLBACK").await;
+    }
+    // The rows that it deletes have been moved since its snapshot.
+    old.run(begin).await;
+    other.run("DELETE FROM t WHERE id > 20").await;
+    other.run("VACUUM t").await;
+    old.run("DELETE FROM t WHERE id < 10; INSERT INTO t VALUES (5, 1), (50, 1); COMMIT").await;
+    assert_eq!(other.value("SELECT count(*), sum(n) FROM t").await, "13|2");
+}
+
+#[tokio::test]
+async fn a_key_is_a_hint_unless_it_includes_the_distribution_key_which_it_may_choose() {
+    let (_cluster, session, _) = two_sessions().await;
+    let describe = async |table: &str| {
+        let enforced = format!(
+            "SELECT string_agg(enforced, ' ' ORDER BY constraint_name) FROM information_schema.table_constraints \
+             WHERE table_name = '{table}' AND constraint_type <> 'CHECK'"
+        );
+        session.value(&format!("SELECT pg_get_table_distributedby('{table}'::regclass), ({enforced})")).await
+    };
+    session
+        .run("CREATE TABLE a (x int, y int, z int UNIQUE, PRIMARY KEY (x, y), UNIQUE (y, z), t int REFERENCES t)")
+        .await;
+    assert_eq!(describe("a").await, "DISTRIBUTED BY (y)|YES NO YES NO");
+    session.run("INSERT INTO a VALUES (1, 1, 7, -1), (2, 2, 7, -1)").await;
+
+    session.run("CREATE TABLE b AS SELECT * FROM a; ALTER TABLE b ADD UNIQUE (x)").await;
+    assert_eq!(describe("b").await, "DISTRIBUTED BY (x)|YES");
+    session
+        .run("ALTER TABLE b SET DISTRIBUTED RANDOMLY; INSERT INTO b SELECT * FROM b; ALTER TABLE b ADD UNIQUE (y)")
+        .await;
+    assert_eq!(describe("b").await, "DISTRIBUTED RANDOMLY|NO NO");
+    assert_eq!(session.value("SELECT count(*) FROM b JOIN b AS other USING (x)").await, "8");
+    assert_fails(&session, "ALTER TABLE b SET DISTRIBUTED BY (x)", "23505").await;
+    assert_fails(&session, "ALTER TABLE b SET DISTRIBUTED REPLICATED", "23505").await;
+}
+
+#[tokio::test]
+async fn a_new_distribution_moves_the_rows() {
+    let (_cluster, session, _) = two_sessions().await;
+    let segments = "SELECT count(DISTINCT gp_segment_id), count(*), sum(id) FROM t";
+    session.run("ALTER TABLE t SET DISTRIBUTED BY (n)").await;
+    assert_eq!(session.value(segments).await, "1|100|5050");
+    session.run("ALTER TABLE t SET DISTRIBUTED RANDOMLY").await;
+    assert_eq!(session.value(segments).await, "1|100|5050");
+    session.run("INSERT INTO t SELECT id + 100 * i, n FROM t, generate_series(1, 999) i").await;
+    session.run("ALTER TABLE t SET WITH (REORGANIZE = true)").await;
+    assert_eq!(session.value(segments).await, "3|100000|5000050000");
+    session.run("DELETE FROM t WHERE id > 100; ALTER TABLE t SET DISTRIBUTED REPLICATED").await;
+    assert_eq!(session.value("SELECT count(*) FROM t WHERE gp_segment_id = 2").await, "100");
+    session.run("ALTER TABLE t SET WITH (reorganize=false) DISTRIBUTED BY (id);").await;
+    assert_eq!(session.value(segments).await, "3|100|5050");
+    assert_eq!(session.value("SELECT count(*) FROM t WHERE id = 77").await, "1");
+}
+
+#[tokio::test]
+async fn rows_that_are_loaded_while_a_table_is_altered_are_checked_and_kept() {
+    let (cluster, loader, altering) = two_sessions().await;
+    let reader = cluster.connect().await;
+    loader.run("UPDATE t SET n = id").await;
+    for (alteration, late_row, failure) in [
+        ("ALTER n SET NOT NULL", "(201, NULL)", Some("23502")),
+        ("ADD CHECK (n > 0)", "(202, 0)", Some("23514")),
+        ("ALTER id TYPE int USING id % 1000", "(1001, 1)", Some("23505")),
+        ("ALTER n TYPE bigint USING n * 2", "(204, 1000)", None),
+    ] {
+        // The first pass is over once the ALTER waits for the loader.
+        loader.run(&format!("BEGIN; INSERT INTO t VALUES {late_row}")).await;
+        let load = async {
+            await_a_waiter(&reader).await;
+            assert_eq!(reader.value("SELECT count(*) FROM t").await, "100");
+            loader.run("COMMIT").await;
+        };
+        let sql = format!("ALTER TABLE t {alteration}");
+        let (outcome, ()) = tokio::join!(altering.try_rows(&sql), load);
+        assert_eq!(outcome.as_ref().err().and_then(sqlstate), failure, "{sql}");
+        if failure.is_some() {
+            loader.run("DELETE FROM t WHERE id > 100").await;
+        }
+    }
+    assert_eq!(reader.value("SELECT count(*), sum(n) FROM t").await, "101|12100");
+
+    // The first pass lets a load begin and end.
+    let slow = "ALTER TABLE t ALTER n TYPE int USING CASE WHEN id = 1 THEN length(pg_sleep(600)::text) END";
+    let load = async {
+        let find = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'ALTER%pg_sleep%' AND query_id IS NOT NULL";
+        let pid = eventually("the ALTER runs", async || reader.rows(find).await.pop()).await;
+        loader.run("SET lock_timeout = '10s'; INSERT INTO t VALUES (205, 1)").await;
+        reader.run(&format!("SELECT pg_cancel_backend({pid})")).await;
+    };
+    tokio::join!(assert_fails(&altering, slow, "57014"), load);
+}
+
+#[tokio::test]
+async fn a_night_is_merged_and_checked_within_the_memory_cap() {
+    let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    cluster.try_up(&["--segment-memory", "128MiB"]).await.unwrap();
+    let session = cluster.connect().await;
+    // The keys alone are larger than a segment's memory.
+    let rows =
+        |first, last| format!("SELECT repeat(md5(i::text), 8) AS code, i FROM generate_series({first}, {last}) i");
+    session.run("CREATE TABLE fact (id bigserial, code text PRIMARY KEY, n int)").await;
+    session.run(&format!("INSERT INTO fact (code, n) {}", rows(1, 1_500_000))).await;
+    session.run(&format!("CREATE TABLE night AS {}", rows(1_000_001, 2_000_000))).await;
+    let merge = "MERGE INTO fact USING night ON fact.code = night.code WHEN MATCHED AND i % 2 = 0 THEN DELETE \
+                 WHEN MATCHED THEN UPDATE SET n = 0 WHEN NOT MATCHED THEN INSERT (code, n) VALUES (night.code, 0)";
+    session.run(merge).await;
+    session.run("INSERT INTO fact (code, n) TABLE night ON CONFLICT (code) DO UPDATE SET n = fact.n - 1").await;
+    let summary = "SELECT count(*), count(DISTINCT id), count(*) FILTER (WHERE n = -1) FROM fact";
+    assert_eq!(session.value(summary).await, "2000000|2000000|750000");
+    assert_fails(&session, &format!("INSERT INTO fact (code, n) {}", rows(2_000_000, 2_200_000)), "23505").await;
+    cluster.status().await.assert_within_memory_caps();
+    cluster.assert_nothing_panicked();
+}
