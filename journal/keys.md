@@ -1,0 +1,37 @@
+# Keys, MERGE and ON CONFLICT
+
+Most CREATE TABLE statements of Greenplum users that failed here named a key. SQLMesh could not make its own state tables, and dbt could not merge.
+Files never change and there are no trees, so a key had to be enforced some other way.
+
+## How a key is checked
+
+| Option | Why not, or why |
+| --- | --- |
+| A tree or hash index on each segment | A second stored structure that must be mirrored, paged, compacted and recovered, and random writes in a 3 TB load. Not built. |
+| An anti-join inside the plan of each write | It sees neither the statement's own duplicates nor what the same statement deletes, and COPY's rounds are separate plans. Not built. |
+| **A second query, once the rows are stored** | One mechanism for INSERT, COPY, UPDATE, MERGE and ALTER. It gets the joins' spilling, run-time filters, zones and Bloom filters for nothing. |
+
+The query is `table ⋉ new rows, GROUP BY key HAVING count(*) > 1`. The only new part is a scan of "the files since statement n" or "since commit n".
+The files of a patch show only their changed rows, or every UPDATE of a key would check whole files.
+
+The query would work for any key, by moving rows. Keys without the distribution key are hints all the same: checking one would shuffle the table's column on every write.
+
+## Racing writers
+
+A lock for each key value does not fit in memory for a night's load. A lock on the table for the whole transaction would let one loader run at a time.
+So writers are optimistic. Each checks its statement without a lock, and before COMMIT takes one lock and checks again. The second check starts from whichever
+is cheaper to find: its own rows if they are few, and otherwise the files that others have committed since, which are usually none.
+The price is that the loser hears at COMMIT, where PostgreSQL would have made it wait.
+
+ON CONFLICT cannot be optimistic, since clients use it precisely so as not to fail. It takes the lock before its snapshot, and then needs no check of its own key.
+
+Two mistakes were found by reading, before any test. A REPEATABLE READ transaction checks at the latest snapshot, where a compaction may have moved the rows that
+it deleted, so its deletes now follow the move. And a rewrite in the same transaction mixes the racer's rows with its own, so the rewrite checks those keys in full.
+
+## MERGE
+
+An operator that deletes, updates and inserts would need its own placement, since the three kinds of row go to different segments. Instead the join is kept as a WITH query, and
+an ordinary DELETE, UPDATE and INSERT read it in turn. The planner learned nothing but to look through that WITH for unchanged columns. The cost is one copy of the night's rows, which may spill.
+
+That made two deletes of one table in one statement possible for the first time. They must share the set of deleted rows, and a patch must not bring back the rows
+that the earlier one took. A patch deletes its whole file, so only a table's last write in a statement may be one.

@@ -1,0 +1,19 @@
+# Sequences
+
+A value must never come twice, through any failover, and 192 segments must be able to number a load.
+
+| Option | Why not, or why |
+| --- | --- |
+| Call `nextval` on the coordinator, like other functions of the catalog | Every row of a load would pass through one process. |
+| Give each segment a block of values to keep, as Greenplum's cache does | Quick, but a statement of three rows on three segments gets 1, 21 and 41, and `setval` must call the blocks back. |
+| **Each batch asks for exactly its values** | One round trip for some thousands of rows, no gaps, and nothing to call back. A worker thread waits for that trip. |
+
+The count lies in the catalog, so it is in the coordinators' log and needs no storage of its own. A commit for each batch would be too slow, so the leader commits ahead,
+by as much again as it has given out. A failover then skips at most what had been drawn, and never more than a thousandth of the range.
+
+- A commit goes on when its caller is cancelled. A late one could overtake a newer one and set the count back, so they are made by a task that holds the sequence's mutex to the end.
+- RESTART belongs to its transaction and `nextval` does not. So a restart names a new counter, and a rollback goes back to the old one.
+- CASE used to try a branch on rows that do not reach it, which would have drawn values, or set them. It no longer does so beside a volatile function.
+- Columns are computed one after another, so `currval` beside `nextval` would show the batch's last value in every row. That is refused.
+
+Left as it is: the counter of a sequence whose creation was rolled back stays in the catalog until the next leader first reserves values.
