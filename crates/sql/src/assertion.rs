@@ -9,8 +9,6 @@ use model::{Result, SegmentId, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent, Scan, ScanColumn};
 
-use crate::scalar::{is_null, not};
-
 /// So many characters of each of a key's values are shown.
 const LONGEST_SHOWN: i64 = 200;
 
@@ -31,7 +29,10 @@ pub(crate) fn conflict(key: &Index, left: &[Column], right: &[Column]) -> Result
 
 /// Whether a row with these values in a key's columns could conflict with another.
 pub(crate) fn can_conflict(key: &Index, values: &[Column]) -> Expr {
-    let present = values.iter().filter(|_| !key.nulls_are_equal()).map(|value| not(is_null((*value).into())));
+    let present = values
+        .iter()
+        .filter(|_| !key.nulls_are_equal())
+        .map(|value| Expr::Not(Box::new(Expr::IsNull(Box::new((*value).into())))));
     Expr::all(present.collect_vec())
 }
 

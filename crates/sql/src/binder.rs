@@ -15,7 +15,7 @@ use crate::deferred::Deferred;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level};
-use crate::sequence_functions::SequenceUses;
+use crate::sequence_uses::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
 use crate::{Environment, Statement, Target, WriteVerb};
 

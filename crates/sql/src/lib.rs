@@ -34,6 +34,7 @@ mod rights;
 mod scalar;
 mod scope;
 mod sequence_functions;
+mod sequence_uses;
 mod set_functions;
 mod statement;
 mod stored;

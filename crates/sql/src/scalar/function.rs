@@ -7,6 +7,7 @@ use model::{Registry, Result, SqlError, SqlState, Type, Value};
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
+use crate::sequence_uses::uses_sequence;
 use crate::set_functions::returns_set;
 use crate::syntax::ast::{self, Call};
 use crate::type_name;
@@ -110,7 +111,7 @@ impl Binder<'_> {
             _ => {}
         }
         if !expr::has_function(name)
-            && args.iter().all(|arg| arg.columns().is_empty() && !crate::sequence_functions::uses_sequence(arg))
+            && args.iter().all(|arg| arg.columns().is_empty() && !uses_sequence(arg))
             && let Some(value) = self.session_function(name, &args)?
         {
             return Ok(value);
