@@ -10,15 +10,15 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use coordinator::Changes;
+use coordinator::{Changes, Leader, LocalLog};
 use model::catalog::{Catalog, CatalogChange, Position, Run, Sequence, SequenceOptions};
-use model::{ObjectId, Result, SqlError, SqlState, Term};
+use model::{ObjectId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
-
-use crate::LeaderHandle;
 
 /// As many as PostgreSQL reserves.
 const LEAST_RESERVE: u64 = 32;
+/// More than any batch has rows.
+const MOST_AT_ONCE: u64 = 1 << 20;
 const MOST_RESERVE: u64 = 1 << 24;
 /// A failover skips at most one in so many of a sequence's values, unless that is less than the least reserve.
 const RESERVES_IN_A_SEQUENCE: u128 = 1024;
@@ -39,9 +39,14 @@ pub enum CounterOperation {
     Read,
 }
 
-/// The counts of one process. Those of a sequence are kept by generation.
-#[derive(Default)]
-pub(crate) struct Counters(Mutex<HashMap<(Term, ObjectId), Arc<tokio::sync::Mutex<HashMap<u64, Count>>>>>);
+/// The counts of one term.
+pub(crate) struct Counters {
+    leader: Arc<Leader>,
+    log: LocalLog,
+    counts: Mutex<HashMap<ObjectId, Arc<Generations>>>,
+}
+
+type Generations = tokio::sync::Mutex<HashMap<u64, Count>>;
 
 struct Count {
     position: Position,
@@ -69,36 +74,30 @@ impl SequenceRef {
 }
 
 impl Counters {
-    /// Forgets the counts of dropped sequences and of other terms. Returns the changes that remove the counters of
-    /// sequences whose creation was rolled back in an earlier term.
-    fn tidy(&self, term: Term, catalog: &Catalog) -> Vec<CatalogChange> {
-        let mut counts = self.0.lock();
-        counts.retain(|&(counted_in, sequence), count| {
-            Arc::strong_count(count) > 1 || counted_in >= term && catalog.counters_of(sequence).next().is_some()
-        });
-        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&(term, id));
-        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
-        orphans.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    pub fn new(leader: Arc<Leader>, log: LocalLog) -> Counters {
+        Counters { leader, log, counts: Mutex::default() }
     }
-}
 
-impl LeaderHandle {
-    /// Returns the values that were drawn, if any, and the sequence's position afterwards.
-    pub async fn use_sequence(
-        &self,
+    pub async fn run(
+        self: &Arc<Self>,
         sequence: SequenceRef,
         operation: CounterOperation,
     ) -> Result<(Vec<Run>, Position)> {
-        let handle = self.clone();
-        let task = tokio::spawn(async move { handle.count(&sequence, operation).await });
+        let is_malformed = matches!(&sequence, SequenceRef::Own(own) if own.options.increment == 0 || own.options.min >= own.options.max);
+        if is_malformed || matches!(operation, CounterOperation::Advance(count) if count > MOST_AT_ONCE) {
+            return Err(SqlError::corrupted("a request for a sequence's values is out of bounds"));
+        }
+        let counters = self.clone();
+        let task = tokio::spawn(async move { counters.count(&sequence, operation).await });
         task.await.unwrap_or_else(|_| Err(SqlError::interrupted("the coordinator is stopping")))
     }
 
     async fn count(&self, sequence: &SequenceRef, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
-        let counts = self.counters.0.lock().entry((self.term(), sequence.id())).or_default().clone();
+        let counts = self.counts.lock().entry(sequence.id()).or_default().clone();
         let mut counts = counts.lock().await;
-        let snapshot = self.snapshot().await?;
-        let catalog = snapshot.catalog();
+        // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.
+        self.leader.latest_commit(self.log.attest()).await?;
+        let catalog = &self.log.read(|state| state.catalog().clone());
         let sequence = sequence.definition(catalog)?;
         let options = sequence.options;
         let fresh = || Count { position: catalog.position(sequence), reserved: 0, options, given: 0 };
@@ -133,10 +132,20 @@ impl LeaderHandle {
         Ok((runs, count.position))
     }
 
+    /// Forgets the counts of dropped sequences. Returns the changes that remove the counters of sequences whose creation
+    /// was rolled back in an earlier term.
+    fn tidy(&self, catalog: &Catalog) -> Vec<CatalogChange> {
+        let mut counts = self.counts.lock();
+        counts.retain(|id, count| Arc::strong_count(count) > 1 || catalog.counters_of(*id).next().is_some());
+        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&id);
+        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
+        orphans.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    }
+
     async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
-        let mut changes = self.counters.tidy(self.term(), catalog);
+        let mut changes = self.tidy(catalog);
         changes.push(CatalogChange::SetCounter(sequence.counter(), Some(position)));
-        match self.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {
+        match self.leader.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {
             // The client's own transaction is in no doubt. At worst, some values are skipped.
             Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
                 Err(SqlError::interrupted("the coordinator failed over while a sequence was advanced"))
