@@ -35,3 +35,17 @@ an ordinary DELETE, UPDATE and INSERT read it in turn. The planner learned nothi
 
 That made two deletes of one table in one statement possible for the first time. They must share the set of deleted rows, and a patch must not bring back the rows
 that the earlier one took. A patch deletes its whole file, so only a table's last write in a statement may be one.
+
+## What it costs
+
+Milliseconds of processor time over the whole cluster (3 hosts, 6 segments and their mirrors, the tests' build, a busy machine, a clock of 10 ms) for a night of 100,000 rows.
+In the merges, about half of them update a row. *Recent* keys lie around the table's end, and *scattered* ones are spread evenly over it.
+
+| Rows in the table | 2 million, recent | 20 million, recent | 2 million, scattered | 20 million, scattered |
+| --- | --- | --- | --- | --- |
+| INSERT, no key | 40 | 50 | 50 | 40 |
+| INSERT, with a key | 80 | 70 | 80 | 180 |
+| MERGE | 70 | 70 | 130 | 430 |
+| ON CONFLICT DO UPDATE | 80 | 90 | 100 | 320 |
+
+So a recent night costs the same in a table ten times the size, and a scattered one does not. The key adds 18% to a first load of 20 million rows, and 3 to 5 ms to the 6 or 7 that one row takes.

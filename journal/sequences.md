@@ -16,4 +16,6 @@ by as much again as it has given out. A failover then skips at most what had bee
 - CASE used to try a branch on rows that do not reach it, which would have drawn values, or set them. It no longer does so beside a volatile function.
 - Columns are computed one after another, so `currval` beside `nextval` would show the batch's last value in every row. That is refused.
 
+Numbering 20 million rows on 6 segments of one machine made their load take 2.0 s in place of 0.9 s.
+
 Left as it is: the counter of a sequence whose creation was rolled back stays in the catalog until the next leader first reserves values.

@@ -126,6 +126,19 @@ impl Transaction {
         self.writer.as_ref().map(leader::Transaction::locks).unwrap_or_default()
     }
 
+    /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already.
+    pub(crate) fn check_may_lock_rows(&self) -> Result<()> {
+        if self.read_only {
+            let message = "cannot execute SELECT FOR UPDATE in a read-only transaction";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        if self.has_fixed_snapshot() {
+            let refusal = SqlError::unsupported("FOR UPDATE or FOR SHARE under REPEATABLE READ");
+            return Err(refusal.hint("Begin the transaction with LOCK TABLE ... IN EXCLUSIVE MODE instead."));
+        }
+        Ok(())
+    }
+
     /// What a statement that starts now must see. The first fixes the snapshot of REPEATABLE READ, unless it is LOCK
     /// TABLE, whose purpose is that the snapshot be taken after the wait.
     pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {

@@ -237,6 +237,8 @@ pub(crate) struct Select {
     pub distinct_sets: bool,
     pub having: Option<Expr>,
     pub windows: Vec<(String, Window)>,
+    /// FOR UPDATE, FOR SHARE or the like.
+    pub locks_rows: bool,
 }
 
 #[derive(PartialEq)]

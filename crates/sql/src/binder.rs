@@ -36,6 +36,8 @@ pub struct Bound {
     pub parameter_types: Vec<Type>,
     /// The session takes these, then takes its snapshot, and binds again if the catalog moved meanwhile.
     pub locks: Vec<(ObjectId, LockMode)>,
+    /// Some are for FOR UPDATE or FOR SHARE.
+    pub locks_rows: bool,
     /// Such as `table "t" does not exist, skipping`.
     pub notices: Vec<SqlError>,
     /// A table that it creates ON COMMIT DROP.
@@ -80,6 +82,7 @@ pub(crate) struct Binder<'a> {
     /// Set until the statement's first WITH, or the place where that would be, has been reached.
     pub may_write_in_with: bool,
     pub has_writes_in_with: bool,
+    pub locks_rows: bool,
     pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
@@ -132,6 +135,7 @@ impl<'a> Binder<'a> {
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
+            locks_rows: false,
             notices: Vec::new(),
             depth: 0,
             joins: 0,
@@ -169,6 +173,7 @@ impl<'a> Binder<'a> {
         Ok(Bound {
             statement,
             parameter_types,
+            locks_rows: self.locks_rows && !self.locks.is_empty(),
             locks: self.locks,
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -173,6 +173,17 @@ impl Binder<'_> {
             Scan { table: table.clone(), alias, columns, recent: None },
             Source { name, fields, hidden, ..Source::default() },
         )
+    }
+
+    /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
+    pub fn lock_rows_of(&mut self, from: &Logical) {
+        from.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                self.require_on_rows(scan.table.id, Privileges::UPDATE);
+                self.lock(scan.table.id, LockMode::Modify);
+                self.locks_rows = true;
+            }
+        });
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

@@ -111,7 +111,7 @@ fn what_would_be_ignored_is_refused() {
         "CREATE UNIQUE INDEX ON load (id) WHERE id > 0",
         "CREATE TABLE t (a text COLLATE \"en_US\")",
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
-        "SELECT * FROM load FOR UPDATE",
+        "SELECT * FROM load FOR UPDATE SKIP LOCKED",
         "SELECT * FROM load TABLESAMPLE system (1)",
         "SELECT * FROM (WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone) t",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",

@@ -1,13 +1,13 @@
 //! Keys, sequences and ALTER among sessions that run at the same time, and on tables that do not fit in memory.
 
 use futures::future::join_all;
-use testbed::{Cluster, Session, eventually, sqlstate};
+use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
 async fn two_sessions() -> (Cluster, Session, Session) {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
-    let (first, second) = (cluster.connect().await, cluster.connect().await);
+    let (first, second) = (cluster.connect_at("h1").await, cluster.connect().await);
     first
         .run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT i, 0 FROM generate_series(1, 100) i")
         .await;
@@ -54,7 +54,7 @@ async fn of_two_writers_of_one_key_the_first_to_commit_wins_and_neither_waits() 
 async fn racing_inserts_and_upserts_keep_each_key_once_and_lose_no_count() {
     let (cluster, session, _) = two_sessions().await;
     let clerk = async |number: usize| {
-        let clerk = cluster.connect().await;
+        let clerk = cluster.connect_at(["h0", "h1", "h2"][number % 3]).await;
         let mut counted = 0;
         for id in 1_000..1_025 {
             let insert = format!("INSERT INTO t VALUES ({id}, 1)");
@@ -95,6 +95,43 @@ async fn repeatable_read_checks_its_keys_against_rows_that_it_cannot_see() {
     other.run("VACUUM t").await;
     old.run("DELETE FROM t WHERE id < 10; INSERT INTO t VALUES (5, 1), (50, 1); COMMIT").await;
     assert_eq!(other.value("SELECT count(*), sum(n) FROM t").await, "13|2");
+}
+
+#[tokio::test]
+async fn for_update_waits_for_other_changes_and_then_sees_them() {
+    let (_cluster, first, second) = two_sessions().await;
+    let read = "SELECT n FROM t WHERE id = 1 FOR UPDATE";
+    first.run(&format!("BEGIN; {read}")).await;
+    second.run("INSERT INTO t VALUES (200, 0)").await;
+    let change = async {
+        await_a_waiter(&first).await;
+        first.run("UPDATE t SET n = 7 WHERE id = 1; COMMIT").await;
+    };
+    assert_eq!(tokio::join!(second.value(read), change).0, "7");
+    for (sql, state) in [
+        (format!("BEGIN READ ONLY; {read}"), "25006"),
+        (format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {read}"), "0A000"),
+        (format!("CREATE VIEW v AS {read}"), "0A000"),
+        (format!("CREATE ROLE r; GRANT SELECT ON t TO r; SET ROLE r; {read}"), "42501"),
+    ] {
+        assert_fails(&first, &sql, state).await;
+        first.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn copy_numbers_its_rows_and_fails_whole_on_a_repeated_key() {
+    let (cluster, session, _) = two_sessions().await;
+    session.run("ALTER TABLE t ADD ticket serial").await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    for (rows, is_refused) in [("101\n102\n", false), ("103\n100\n", true), ("104\n104\n", true)] {
+        wire.query("COPY t (id) FROM STDIN").await;
+        wire.send('d', rows.as_bytes()).await;
+        wire.send('c', &[]).await;
+        let is_violation = |reply: &Reply| matches!(reply, Reply::Error { code, .. } if code == "23505");
+        assert_eq!(wire.until_ready().await.iter().any(is_violation), is_refused, "{rows}");
+    }
+    assert_eq!(session.value("SELECT count(*), count(DISTINCT ticket), max(ticket) FROM t").await, "102|102|102");
 }
 
 #[tokio::test]

@@ -149,6 +149,9 @@ impl Session {
                 (bound, None) => bound?,
             };
             pg_settings::order_reads(&mut bound.statement)?;
+            if bound.locks_rows {
+                self.open_transaction().check_may_lock_rows()?;
+            }
             if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
                 self.handle.activity().waits_for_lock = true;
                 self.lock(&bound.locks, &view).await?;

@@ -20,6 +20,9 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
             let plan = binder.cross_join_items(None, &select.from)?;
+            if select.locks_rows {
+                binder.lock_rows_of(&plan);
+            }
             let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 
             binder.level().clause = Clause::Select;

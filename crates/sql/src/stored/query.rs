@@ -116,7 +116,9 @@ impl Writer {
     }
 
     fn select(&mut self, select: &ast::Select, names: &[String]) -> Result<()> {
-        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _ } = select;
+        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _, locks_rows } =
+            select;
+        crate::refusal::refuse(*locks_rows, "FOR UPDATE or FOR SHARE in a view")?;
         let items = self.aside(|w| w.list(from, ",\n    ", Self::table_reference))?;
         self.sql("SELECT ");
         match distinct {

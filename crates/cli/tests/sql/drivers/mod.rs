@@ -62,6 +62,12 @@ async fn dbt_merges_a_model_and_a_snapshot_night_after_night() {
 }
 
 #[tokio::test]
+async fn sqlmesh_keeps_its_state_applies_plans_and_runs() {
+    let program = format!("{PROGRAMS}/with_sqlmesh.py");
+    assert_sees_the_same_of_both(async |dsn| python_in(TRANSFORMERS, &program, &[dsn]).await).await;
+}
+
+#[tokio::test]
 async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
     /// The minute in which service resumes, and as long again for a busy machine to finish the batches.
     const PATIENCE: Duration = Duration::from_secs(120);

@@ -43,7 +43,7 @@ impl Lowering<'_> {
     }
 
     fn select_query(&mut self, select: &SelectStmt) -> Result<Query> {
-        refuse(!select.locking_clause.is_empty(), "locking rows with FOR UPDATE or FOR SHARE")?;
+        check_locking(select)?;
         self.nested(|lowering| {
             let with = lowering.with(&select.with_clause)?;
             let body = if select.larg.is_some() {
@@ -198,6 +198,7 @@ impl Lowering<'_> {
                 let window = contents!(window, WindowDef)?;
                 Ok((window.name.clone(), lowering.window(window)?))
             })?,
+            locks_rows: !select.locking_clause.is_empty(),
         }))
     }
 
@@ -291,4 +292,19 @@ pub(super) fn alias(alias: &Option<raw::Alias>) -> Result<Option<Alias>> {
         .as_ref()
         .map(|alias| Ok(Alias { name: alias.aliasname.clone(), columns: strings(&alias.colnames)? }))
         .transpose()
+}
+
+fn check_locking(select: &SelectStmt) -> Result<()> {
+    let is_plain = select.larg.is_none()
+        && select.values_lists.is_empty()
+        && select.distinct_clause.is_empty()
+        && select.group_clause.is_empty()
+        && select.having_clause.is_none();
+    for clause in &select.locking_clause {
+        let clause = contents!(clause, LockingClause)?;
+        refuse(!is_plain, "FOR UPDATE or FOR SHARE with DISTINCT, grouping, VALUES or a set operation")?;
+        refuse(!clause.locked_rels.is_empty(), "FOR UPDATE OF or FOR SHARE OF")?;
+        refuse(clause.wait_policy() != raw::LockWaitPolicy::LockWaitBlock, "NOWAIT or SKIP LOCKED")?;
+    }
+    Ok(())
 }
