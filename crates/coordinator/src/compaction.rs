@@ -8,22 +8,25 @@
 //!
 //! Invariant: a table has at most one compaction at a time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use model::catalog::Table;
+use model::catalog::{Partitioning, Table};
 use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, TxnId};
 use protocol::Compact;
+use rand::seq::SliceRandom;
 use roaring::RoaringBitmap;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Changes, Leader, Snapshot};
+use crate::{Changes, Leader, Snapshot, Transaction};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const TABLES_AT_ONCE: usize = 4;
+/// A table begins on no more of its partitions after this, until its next turn.
+const LONGEST_TURN: Duration = Duration::from_secs(10);
 /// A compaction that is stuck behind a long UPDATE gives up, rather than hold its snapshot and its place.
 const LOCK_PATIENCE: Duration = Duration::from_secs(30);
 /// A sort whose temporary files do not fit would otherwise fill the disk again every second.
@@ -59,7 +62,7 @@ impl Leader {
     pub async fn cluster(self: &Arc<Self>, table: &Table) -> Result<()> {
         // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
         let turn = self.begin();
-        self.while_leading(self.compactions.acquire(turn.id(), table.id, LockMode::Exclusive)).await?;
+        self.while_leading(self.compactions.acquire(turn.id(), self.root_of(table.id), LockMode::Exclusive)).await?;
         let sort_before = self.begin().id();
         for storage in table.storages() {
             let mut segments = segments_of(table);
@@ -89,21 +92,20 @@ impl Leader {
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
         let mut running = HashMap::<ObjectId, AbortOnDropHandle<()>>::new();
-        let mut last_started = StorageId::default();
+        let mut last_started = ObjectId::default();
         loop {
             tokio::time::sleep(INTERVAL).await;
             running.retain(|_, task| !task.is_finished());
             let applied = self.applied();
-            let mut earlier = self.heartbeats.untidy(&applied.state);
+            let mut untidy = self.heartbeats.untidy(&applied.state);
+            let (earlier, later): (Vec<_>, _) = applied.state.catalog().tables().partition(|it| it.id <= last_started);
             // Round robin, so that a few busy tables cannot keep the rest waiting.
-            for (storage, segments) in earlier.split_off(&last_started.next()).into_iter().chain(earlier) {
-                let Some(table) = applied.state.catalog().tables().find(|table| has_storage(table, storage)) else {
-                    continue;
-                };
-                if running.len() < TABLES_AT_ONCE && !running.contains_key(&table.id) {
-                    let task = tokio::spawn(self.clone().compact_in_background(table.clone(), storage, segments));
+            for table in later.into_iter().chain(earlier) {
+                let due: Vec<_> = table.storages().filter_map(|storage| untidy.remove_entry(&storage)).collect();
+                if !due.is_empty() && running.len() < TABLES_AT_ONCE && !running.contains_key(&table.id) {
+                    let task = tokio::spawn(self.clone().compact_in_background(table.clone(), due));
                     running.insert(table.id, AbortOnDropHandle::new(task));
-                    last_started = storage;
+                    last_started = table.id;
                 }
             }
         }
@@ -117,51 +119,78 @@ impl Leader {
         let shape = |table: &Table| {
             (dropped(table), table.indexes.iter().map(|index| (index.id, index.is_clustered)).collect::<Vec<_>>())
         };
-        let mut rewritten = HashMap::new();
+        // For each table, the shape and the storages that are known to have it.
+        let mut rewritten = HashMap::<ObjectId, (_, HashSet<StorageId>)>::new();
         let mut resting = HashMap::new();
         loop {
             tokio::time::sleep(INTERVAL).await;
             let catalog = self.applied().state.catalog().clone();
-            rewritten.retain(|table, _| catalog.get(*table).is_some());
+            rewritten.retain(|id, (known, _)| {
+                catalog.get(*id).and_then(|relation| relation.as_table()).is_some_and(|table| shape(table) == *known)
+            });
             let written = std::mem::take(&mut *self.written_storages.lock());
-            for table in catalog.tables().filter(|table| !table.clustering_key().is_empty()) {
-                if table.storages().any(|storage| written.contains(&storage)) {
-                    rewritten.remove(&table.id);
-                }
-            }
             resting.retain(|_, since: &mut Instant| since.elapsed() < REST_AFTER_FULL_DISK);
             for table in catalog.tables().filter(|table| dropped(table) > 0 || !table.indexes.is_empty()) {
-                if rewritten.get(&table.id) == Some(&shape(table)) || resting.contains_key(&table.id) {
-                    continue;
-                }
-                match self.compact_each_partition(table).await {
-                    Ok(true) => drop(rewritten.insert(table.id, shape(table))),
-                    Err(error) if error.state == SqlState::DISK_FULL => drop(resting.insert(table.id, Instant::now())),
-                    Ok(false) | Err(_) => {}
+                let (_, done) = rewritten.entry(table.id).or_insert_with(|| (shape(table), HashSet::new()));
+                let is_unsorted = |storage: &StorageId| written.contains(storage) && !table.clustering_key().is_empty();
+                *done = table.storages().filter(|storage| done.contains(storage) && !is_unsorted(storage)).collect();
+                if !resting.contains_key(&table.id)
+                    && self.compact_each_partition(table, done).await.is_err_and(|it| it.state == SqlState::DISK_FULL)
+                {
+                    resting.insert(table.id, Instant::now());
                 }
             }
         }
     }
 
-    /// Returns whether none had anything left to rewrite.
-    async fn compact_each_partition(self: &Arc<Self>, table: &Table) -> Result<bool> {
+    /// Takes a step in each partition that is not `done`, and adds to those any that had nothing left to rewrite.
+    async fn compact_each_partition(self: &Arc<Self>, table: &Table, done: &mut HashSet<StorageId>) -> Result<()> {
         let segments = segments_of(table);
-        let mut is_done = true;
         for storage in table.storages() {
-            is_done &= self.compact_once(table.id, storage, &segments, Effort::Background).await?.rewritten.is_empty();
+            if !done.contains(&storage)
+                && self.compact_once(table.id, storage, &segments, Effort::Background).await?.rewritten.is_empty()
+            {
+                done.insert(storage);
+            }
         }
-        Ok(is_done)
+        Ok(())
     }
 
-    async fn compact_in_background(
-        self: Arc<Self>,
-        table: Arc<Table>,
-        storage: StorageId,
-        segments: BTreeSet<SegmentId>,
-    ) {
-        if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background).await {
-            tracing::info!("gave up a compaction of {}: {error}", table.name.name);
+    async fn compact_in_background(self: Arc<Self>, table: Arc<Table>, mut due: Vec<(StorageId, BTreeSet<SegmentId>)>) {
+        // In no fixed order, so that a few busy partitions cannot take every turn.
+        due.shuffle(&mut rand::rng());
+        let began = Instant::now();
+        for (storage, segments) in due.into_iter().take_while(|_| began.elapsed() < LONGEST_TURN) {
+            if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background).await {
+                tracing::info!("gave up a compaction of {}: {error}", table.name.name);
+            }
         }
+    }
+
+    /// The table that a table or partition is, or is of.
+    fn root_of(&self, id: ObjectId) -> ObjectId {
+        self.applied().state.catalog().root_table(id).map_or(id, |root| root.id)
+    }
+
+    /// The locks that keep UPDATE and DELETE away from a storage, in the order in which statements take them.
+    fn locks_of(&self, table: ObjectId, storage: StorageId) -> Option<Vec<(ObjectId, LockMode)>> {
+        let applied = self.applied();
+        let catalog = applied.state.catalog();
+        let partitions = &catalog.get(table)?.as_table()?.partitioning.partitions;
+        let own = partitions.iter().find(|partition| partition.storage == storage)?.id.unwrap_or(table);
+        let mut locks: Vec<_> = catalog.ancestors(own).into_iter().map(|id| (id, LockMode::IntendModify)).collect();
+        locks.push((own, LockMode::Modify));
+        locks.sort();
+        Some(locks)
+    }
+
+    /// Returns false if the storage has left the table, or the part of it that was locked.
+    async fn lock_storage(&self, transaction: &Transaction, table: ObjectId, storage: StorageId) -> Result<bool> {
+        let Some(locks) = self.locks_of(table, storage) else { return Ok(false) };
+        for &(object, mode) in &locks {
+            transaction.lock(object, mode).await?;
+        }
+        Ok(self.locks_of(table, storage) == Some(locks))
     }
 
     /// Takes one step in compacting a partition.
@@ -172,10 +201,11 @@ impl Leader {
         segments: &BTreeSet<SegmentId>,
         effort: Effort,
     ) -> Result<Step> {
+        let table = self.root_of(table);
         let transaction = self.begin();
         transaction.wait_out_drain().await;
         match effort {
-            Effort::Cluster { locks_first: true, .. } => transaction.lock(table, LockMode::Modify).await?,
+            Effort::Cluster { locks_first: true, .. } => drop(self.lock_storage(&transaction, table, storage).await?),
             Effort::Cluster { locks_first: false, .. } => {}
             Effort::Background | Effort::Vacuum => {
                 self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
@@ -187,6 +217,11 @@ impl Leader {
         let Some(table) = table.filter(|table| has_storage(table, storage)) else {
             return Ok(Step::default());
         };
+        let named = table.partitioning.partitions.iter().find(|it| it.storage == storage).and_then(|it| it.id);
+        let lock_names =
+            [vec![named.unwrap_or(table.id)], named.map_or(Vec::new(), |id| snapshot.catalog().ancestors(id))];
+        // The segments have no use for the other partitions, which may be thousands.
+        let table = &Arc::new(Table { partitioning: Partitioning::single(storage), ..Table::clone(table) });
         let rewrites =
             segments.iter().map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), effort));
         let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
@@ -194,9 +229,11 @@ impl Leader {
             return Ok(Step::default());
         }
         let patience = if effort == Effort::Background { LOCK_PATIENCE } else { Duration::MAX };
-        let locked = tokio::time::timeout(patience, transaction.lock(table.id, LockMode::Modify)).await;
-        locked.map_err(|_| SqlError::interrupted("the table is being updated"))??;
-        let has_raced = may_have_announced(modified_tables, table.id);
+        let locked = tokio::time::timeout(patience, self.lock_storage(&transaction, table.id, storage)).await;
+        if !locked.map_err(|_| SqlError::interrupted("the table is being updated"))?? {
+            return Ok(Step::default());
+        }
+        let has_raced = may_have_announced(modified_tables, &lock_names.concat());
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
         Ok(Step { rewritten, has_raced })
@@ -228,10 +265,10 @@ impl Leader {
     }
 }
 
-fn may_have_announced(mut announcements: broadcast::Receiver<ObjectId>, table: ObjectId) -> bool {
+fn may_have_announced(mut announcements: broadcast::Receiver<ObjectId>, tables: &[ObjectId]) -> bool {
     loop {
         match announcements.try_recv() {
-            Ok(other) if other != table => {}
+            Ok(other) if !tables.contains(&other) => {}
             Ok(_) | Err(TryRecvError::Lagged(_)) => return true,
             Err(TryRecvError::Empty | TryRecvError::Closed) => return false,
         }

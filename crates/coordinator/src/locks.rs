@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
 #[derive(Default)]
-pub struct HeldLocks(HashMap<ObjectId, LockMode>);
+pub struct HeldLocks(HashSet<(ObjectId, LockMode)>);
 
 impl HeldLocks {
     pub fn bytes(&self) -> usize {
@@ -24,7 +24,10 @@ impl HeldLocks {
 
     /// The tables whose rows the holder may update or delete.
     pub(crate) fn modifiable(&self) -> impl Iterator<Item = ObjectId> {
-        self.0.iter().filter(|(_, mode)| **mode >= LockMode::Modify).map(|(table, _)| *table)
+        self.0
+            .iter()
+            .filter(|(_, mode)| matches!(mode, LockMode::Modify | LockMode::Exclusive))
+            .map(|(table, _)| *table)
     }
 }
 
@@ -43,8 +46,11 @@ impl LockManager {
 
     pub fn held_by(&self, txn: TxnId) -> HeldLocks {
         let table = self.table.lock();
-        let with_mode = |object: &ObjectId| Some((*object, *table.locks.get(object)?.holders.get(&txn)?));
-        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().filter_map(with_mode).collect())
+        let with_modes = |&object: &ObjectId| {
+            let modes = table.locks.get(&object).and_then(|lock| lock.holders.get(&txn));
+            modes.into_iter().flatten().map(move |mode| (object, *mode))
+        };
+        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().flat_map(with_modes).collect())
     }
 
     pub fn blocks_others(&self, txn: TxnId) -> bool {
@@ -61,13 +67,15 @@ impl LockManager {
     pub fn release_since(&self, txn: TxnId, kept: &HeldLocks) {
         let mut table = self.table.lock();
         for object in table.objects_of.remove(&txn).unwrap_or_default() {
-            let kept = kept.0.get(&object).copied();
+            let mut is_kept = false;
             table.update(object, |lock| {
-                let held = lock.holders.remove(&txn);
-                lock.holders.extend(held.min(kept).map(|mode| (txn, mode)));
+                let mut modes = lock.holders.remove(&txn).unwrap_or_default();
+                modes.retain(|mode| kept.0.contains(&(object, *mode)));
+                is_kept = !modes.is_empty();
+                lock.holders.extend(is_kept.then_some((txn, modes)));
                 lock.queue.retain(|waiter| waiter.txn != txn);
             });
-            if kept.is_some() {
+            if is_kept {
                 table.objects_of.entry(txn).or_default().insert(object);
             }
         }
@@ -95,8 +103,8 @@ struct LockTable {
 
 #[derive(Default)]
 struct Lock {
-    /// The strongest mode that each holds. It conflicts with all that a weaker one does.
-    holders: HashMap<TxnId, LockMode>,
+    /// Each with the modes that it holds.
+    holders: HashMap<TxnId, Vec<LockMode>>,
     queue: VecDeque<Waiter>,
 }
 
@@ -115,7 +123,8 @@ impl LockTable {
             let position = if lock.holders.contains_key(&txn) { 0 } else { lock.queue.len() };
             lock.queue.insert(position, Waiter { txn, mode, wake });
         });
-        while let Some(cycle) = self.cycle_through(txn) {
+        let is_waiting = self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn);
+        while is_waiting && let Some(cycle) = self.cycle_through(txn) {
             if !cycle.iter().any(|member| self.jump_queue(*member)) {
                 self.leave_queue(txn, object);
                 return Err(deadlock(&cycle));
@@ -189,8 +198,8 @@ impl LockTable {
 impl Lock {
     fn conflicting_holders(&self, position: usize) -> impl Iterator<Item = TxnId> {
         let waiter = &self.queue[position];
-        let conflicting =
-            self.holders.iter().filter(|(txn, held)| **txn != waiter.txn && held.conflicts_with(waiter.mode));
+        let conflicts = |held: &[LockMode]| held.iter().any(|mode| mode.conflicts_with(waiter.mode));
+        let conflicting = self.holders.iter().filter(move |(txn, held)| **txn != waiter.txn && conflicts(held));
         conflicting.map(|(txn, _)| *txn)
     }
 
@@ -206,8 +215,10 @@ impl Lock {
             "a lock must not be granted while another transaction holds it in a conflicting mode"
         );
         let Some(waiter) = self.queue.remove(position) else { return };
-        let held = self.holders.entry(waiter.txn).or_insert(waiter.mode);
-        *held = waiter.mode.max(*held);
+        let held = self.holders.entry(waiter.txn).or_default();
+        if !held.contains(&waiter.mode) {
+            held.push(waiter.mode);
+        }
         // A waiter that has just given up holds the lock until its transaction ends, which harms nobody.
         let _ = waiter.wake.send(());
     }
@@ -264,6 +275,18 @@ mod tests {
         holds(&locks, 4, 7, Append);
         locks.release_all(txn(2));
         assert!(is_granted(&mut second));
+    }
+
+    #[test]
+    fn writers_of_different_partitions_share_a_table_and_keep_out_a_writer_of_all() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Modify.intention());
+        holds(&locks, 2, 7, Modify.intention());
+        holds(&locks, 3, 7, Append);
+        let mut truncation = waits(&locks, 4, 7, Exclusive.intention());
+        locks.release_all(txn(3));
+        assert!(is_granted(&mut truncation));
+        let _all = waits(&locks, 5, 7, Modify);
     }
 
     #[test]

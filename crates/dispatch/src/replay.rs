@@ -4,13 +4,16 @@
 //! tells it that the data is complete, only after the last.
 
 use memory::{Account, Reservation, SpillFile, SpillWriter};
-use model::{Batch, Result};
+use model::{Batch, Result, SqlError, SqlState};
 use tokio::sync::mpsc;
 
 use crate::attempt::ClientData;
 
 /// A COPY that is no larger than this does not touch the coordinator's disk.
 const IN_MEMORY_BYTES: usize = 512 << 10;
+
+/// A load that is spread over thousands of partitions has very long rounds, which must not fill the disk of the log.
+const MOST_KEPT_BYTES: u64 = 64 << 30;
 
 pub(crate) struct Replay {
     live: ClientData,
@@ -21,6 +24,7 @@ pub(crate) struct Replay {
 /// Pieces in order: those in `memory`, then those in `files`, then those in `writer`.
 struct Kept {
     account: Account,
+    total_bytes: u64,
     memory: Vec<Batch>,
     reservation: Reservation,
     files: Vec<SpillFile>,
@@ -30,7 +34,14 @@ struct Kept {
 impl Replay {
     pub fn new(live: ClientData, account: &Account) -> Replay {
         let reservation = account.reservation();
-        let kept = Kept { account: account.clone(), memory: Vec::new(), reservation, files: Vec::new(), writer: None };
+        let kept = Kept {
+            account: account.clone(),
+            total_bytes: 0,
+            memory: Vec::new(),
+            reservation,
+            files: Vec::new(),
+            writer: None,
+        };
         Replay { live, kept: Some(kept) }
     }
 
@@ -82,6 +93,10 @@ impl Replay {
 
 impl Kept {
     fn push(&mut self, piece: &Batch) -> Result<()> {
+        self.total_bytes += piece.flat_bytes() as u64;
+        if self.total_bytes > MOST_KEPT_BYTES {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the round is too long"));
+        }
         let bytes = self.reservation.size() + piece.held_bytes();
         let has_spilled = self.writer.is_some() || !self.files.is_empty();
         if !has_spilled && bytes <= IN_MEMORY_BYTES && self.reservation.try_resize(bytes) {

@@ -3,7 +3,7 @@
 //! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
 //! Statistics only steer plans: if a segment is down or slow, the others stand in for it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -53,7 +53,15 @@ impl Statistics {
     }
 
     pub fn note_commit(&self, storages: Storages, changed_rows: u64) {
-        self.entry(storages).changed.fetch_add(changed_rows, Relaxed);
+        let written: HashSet<_> = storages.iter().copied().collect();
+        let mut tables = self.tables.lock();
+        if storages.len() == 1 {
+            tables.entry(storages).or_default();
+        }
+        // Rows of a partition are also its table's, and the other way round.
+        for (_, entry) in tables.iter().filter(|(storages, _)| storages.iter().any(|it| written.contains(it))) {
+            entry.changed.fetch_add(changed_rows, Relaxed);
+        }
     }
 
     pub fn forget(&self, table: &Table) {
@@ -61,14 +69,20 @@ impl Statistics {
     }
 
     pub fn forget_all_but(&self, catalog: &Catalog) {
-        let live: std::collections::HashSet<_> =
-            catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
-        self.tables.lock().retain(|storages, _| live.contains(storages));
+        let tables: HashSet<_> = catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
+        let partitions: HashSet<_> = tables.iter().flatten().collect();
+        let is_live_partition = |storages: &Storages| matches!(&storages[..], [only] if partitions.contains(only));
+        self.tables.lock().retain(|storages, _| tables.contains(storages) || is_live_partition(storages));
     }
 
     pub async fn of(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
+        // The target of an UPDATE may have been pruned, and its filters would then be counted twice.
+        let whole = view.catalog.get(table.id).and_then(|relation| view.catalog.table_of(relation));
+        let table = whole.as_deref().unwrap_or(table);
         let storages: Storages = table.storages().collect();
-        let own_rows = view.work.changed_rows.get(&storages).copied().unwrap_or(0);
+        let own: HashSet<_> = storages.iter().collect();
+        let own_writes = view.work.changed_rows.iter().filter(|(written, _)| written.iter().any(|it| own.contains(it)));
+        let own_rows: u64 = own_writes.map(|(_, rows)| rows).sum();
         let entry = self.entry(storages);
         let mut known = entry.known.lock().await;
         let changed = entry.changed.load(Relaxed);

@@ -39,6 +39,7 @@ model::formats! {
         1 => wrote: bool,
         2 => load: LoadCounters,
         3 => fired: RuleSet,
+        #[advisory(V2)] 44 => storages_written: u32,
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
     }
 

@@ -60,6 +60,8 @@ pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
+    /// How many tables and partitions it wrote to.
+    pub storages_written: u32,
     pub load: LoadCounters,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,

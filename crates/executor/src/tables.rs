@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use columnar::{FileSummary, VisibleFile};
-use model::{Result, StorageId};
+use model::{ObjectId, Result, StorageId};
+use plan::logical::ScanColumn;
+use plan::physical::Scan;
 use roaring::RoaringBitmap;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
@@ -27,6 +29,18 @@ pub trait Tables: Send + Sync {
             files.extend_from_slice(&self.files(*storage)?);
         }
         Ok(files.into())
+    }
+
+    /// For a scan that reads `tableoid`: each partition's id, with the position in that list at which its files end.
+    fn partition_ends(&self, scan: &Scan) -> Result<Vec<(usize, ObjectId)>> {
+        let is_wanted = scan.columns.iter().any(|(_, source)| *source == ScanColumn::PartitionId);
+        let mut ends = Vec::new();
+        let mut end = 0;
+        for partition in scan.table.partitioning.partitions.iter().filter(|_| is_wanted) {
+            end += self.files(partition.storage)?.len();
+            ends.push((end, partition.id.unwrap_or_default()));
+        }
+        Ok(ends)
     }
 }
 

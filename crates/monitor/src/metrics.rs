@@ -139,7 +139,7 @@ impl Monitor {
         statuses
     }
 
-    /// The sizes of all tables, as the view sees them.
+    /// The sizes of all tables, and of the named partitions that hold rows, as the view sees them.
     pub async fn measure(&self, view: &ReadView) -> Result<HashMap<ObjectId, TableSize>> {
         let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
@@ -148,9 +148,14 @@ impl Monitor {
         while let Some((segment, slices)) = slices.try_next().await? {
             let mut slices = slices.into_iter();
             for table in view.catalog.tables() {
-                let slice = slices.by_ref().take(table.storages().len()).fold(SliceSize::default(), SliceSize::plus);
+                let own: Vec<_> = slices.by_ref().take(table.storages().len()).collect();
                 if segment.0 < table.segments {
-                    sizes.entry(table.id).or_default().add(segment, slice);
+                    let whole = own.iter().copied().fold(SliceSize::default(), SliceSize::plus);
+                    let named =
+                        table.partitioning.partitions.iter().zip(own).filter_map(|(it, size)| Some((it.id?, size)));
+                    for (id, slice) in named.chain([(table.id, whole)]) {
+                        sizes.entry(id).or_default().add(segment, slice);
+                    }
                 }
             }
         }

@@ -58,7 +58,14 @@ model::formats! {
         2 => columns: Vec<(Column, usize)>,
     }
 
-    enum ScanColumn { 0 => Stored(0 => table_column: TableColumn), 1 => SegmentId, 2 => RowId }
+
+    enum ScanColumn {
+        0 => Stored(0 => table_column: TableColumn),
+        1 => SegmentId,
+        2 => RowId,
+        #[since(V2)] 140 => PartitionId,
+    }
+
 
     struct CopyIn {
         0 => table_name: String,

@@ -10,6 +10,7 @@ mod disjunction;
 mod format;
 mod grid;
 pub mod logical;
+pub mod partitions;
 pub mod physical;
 mod properties;
 mod rewrite;

@@ -162,6 +162,8 @@ pub enum ScanColumn {
     SegmentId,
     /// An `Int8` that names a row on its segment, for the length of one statement.
     RowId,
+    /// `tableoid`: the `Oid` of the partition that holds the row.
+    PartitionId,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -192,7 +192,10 @@ impl Writer<'_> {
             .iter()
             .map(|(id, key)| format!("{} in rf{}", as_row(key.iter().map(|part| name(*part))), id.0))
             .join(", ");
-        vec![("Filter", filters), ("Runtime Filter", runtime)]
+        let partitioning = &scan.table.partitioning;
+        let partitions =
+            if partitioning.key.is_empty() { String::new() } else { partitioning.partitions.len().to_string() };
+        vec![("Partitions", partitions), ("Filter", filters), ("Runtime Filter", runtime)]
     }
 
     fn join(&self, join: &Join) -> Details {

@@ -4,8 +4,12 @@
 //! round of files is some of the files. A round of a client's stream is a stretch of it, which the coordinator keeps
 //! until the round has ended. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
 //!
+//! A round leaves a file in each partition that it touches. So once a round has touched many, the later ones are longer.
+//!
 //! Invariant: each piece of the input is in exactly one round, and the transaction is told of no round until all of
 //! them have succeeded.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use dispatch::{Delivery, Dispatch, Finished};
@@ -24,6 +28,9 @@ use crate::written::Written;
 const PIECES_HELD: usize = 6;
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
 pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
+
+/// A round is once more as long for every so many partitions that it is expected to touch.
+const PARTITIONS_A_ROUND: u64 = 16;
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -47,6 +54,8 @@ pub(crate) struct Load<'a> {
     pub session: &'a Handle,
     /// How much of a client's stream makes a round.
     pub round_bytes: u64,
+    /// The most partitions that a round has touched on one segment.
+    pub partitions: AtomicU64,
 }
 
 /// A round that has been started.
@@ -65,7 +74,9 @@ impl Load<'_> {
         self.show_progress(|progress| progress.total_bytes = rounds.iter().map(bytes_of).sum());
         let mut written = Written::default();
         let mut bytes_read = 0;
-        for (position, files) in rounds.into_iter().enumerate() {
+        let mut rounds = rounds.into_iter().enumerate();
+        while let Some((position, mut files)) = rounds.next() {
+            files.extend(rounds.by_ref().take(self.stretch() as usize - 1).flat_map(|(_, more)| more));
             self.show_progress(|progress| progress.bytes = bytes_read);
             bytes_read += bytes_of(&files);
             let dispatch = self.dispatch.round(position == 0, files);
@@ -102,7 +113,7 @@ impl Load<'_> {
             slot.send(Round::start(self.dispatch.round(is_first, Vec::new()), Some(receiver)));
             is_first = false;
             let mut bytes = 0;
-            while let Some(piece) = next.take_if(|_| bytes < self.round_bytes) {
+            while let Some(piece) = next.take_if(|_| bytes < self.round_bytes.saturating_mul(self.stretch())) {
                 bytes += copy::Piece::unpack(&piece, 0).bytes.len() as u64;
                 // If the round has stopped listening, it has an error of its own to report.
                 let _ = sender.send(Ok(piece)).await;
@@ -121,10 +132,17 @@ impl Load<'_> {
         });
         let outcome = round.task.await;
         let mut finished = outcome.map_err(|error| SqlError::internal(format!("the load failed: {error}")))??;
+        let partitions = finished.reports.iter().map(|(_, report)| u64::from(report.storages_written));
+        self.partitions.fetch_max(partitions.max().unwrap_or(0), Relaxed);
         let rows = finished.take_row_count().await?;
         written.add(&finished, rows);
         let Some(policy) = &self.copy.rejects else { return Ok(()) };
         policy.limit.check(written.rejected, None).map_err(|reached| reached.detail(written.reject_summary()))
+    }
+
+    /// How many times longer than usual a round should be.
+    fn stretch(&self) -> u64 {
+        (self.partitions.load(Relaxed) / PARTITIONS_A_ROUND).max(1)
     }
 
     fn show_progress(&self, change: impl FnOnce(&mut CopyProgress)) {

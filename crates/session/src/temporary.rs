@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use leader::{Changes, LeaderHandle};
-use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
+use model::catalog::{Catalog, CatalogChange, Relation, TEMP_SCHEMA_PREFIX};
 use model::{LockMode, ObjectId, Result};
 
 /// Drops the chosen schemas with all that is in them.
@@ -38,7 +38,9 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
 
 fn drops(catalog: &Catalog, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
     let mut changes = Vec::new();
-    for relation in catalog.relations().filter(|relation| chosen(&relation.name().schema)) {
+    // A temporary partition is of a temporary table, and goes with it.
+    let is_chosen = |relation: &&Relation| chosen(&relation.name().schema) && relation.as_partition().is_none();
+    for relation in catalog.relations().filter(is_chosen) {
         drop_with_dependents(catalog, relation.id(), &mut changes);
     }
     let schemas = catalog.schemas().filter(|(name, _)| chosen(name));

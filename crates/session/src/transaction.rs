@@ -172,6 +172,7 @@ impl Transaction {
         let made_its_storage = |change: &CatalogChange| match change {
             CatalogChange::Create(new, _) => has_same_storage(new),
             CatalogChange::Replace { old, new } => has_same_storage(new) && !has_same_storage(old),
+            CatalogChange::Repartition(change) => change.partitions.iter().map(|it| it.storage).eq(table.storages()),
             _ => false,
         };
         let earlier_changes = self.savepoints.last().map_or(0, |savepoint| savepoint.work.catalog.len());

@@ -266,7 +266,7 @@ pub(crate) struct FromItem {
 
 #[derive(PartialEq)]
 pub(crate) enum FromSource {
-    /// A table, a view or a WITH query. No table inherits, so ONLY is just kept to be printed.
+    /// A table, a view or a WITH query. With ONLY, a partitioned table has no rows.
     Named {
         name: Name,
         only: bool,
@@ -318,6 +318,7 @@ pub(crate) enum JoinConstraint {
 pub(crate) struct Write {
     pub with: Option<With>,
     pub table: Name,
+    pub only: bool,
     pub alias: Option<Alias>,
     pub action: WriteAction,
     /// The first target that is written `column.field`. No column has fields, but which error it is depends on the table.

@@ -211,7 +211,7 @@ impl<'a> Binder<'a> {
                 for name in names {
                     let table = self.table_for("LOCK", name)?;
                     self.require_on_rows(table.id, *privileges);
-                    self.locks.extend(mode.map(|mode| (table.id, mode)));
+                    mode.inspect(|mode| self.lock(table.id, *mode));
                 }
                 Statement::Lock
             }
@@ -220,6 +220,7 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
+            Command::Partition(command) => self.partition_command(command)?,
             Command::CreateIndex { name, if_not_exists, table, columns } => {
                 self.create_index(name.as_deref(), *if_not_exists, table, columns)?
             }
@@ -257,7 +258,11 @@ impl<'a> Binder<'a> {
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
-        self.locks.push((object, mode));
+        let ancestors = self.catalog.ancestors(object);
+        if !ancestors.iter().any(|ancestor| self.locks.contains(&(*ancestor, LockMode::Exclusive))) {
+            self.locks.push((object, mode));
+            self.locks.extend(ancestors.into_iter().map(|ancestor| (ancestor, mode.intention())));
+        }
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {

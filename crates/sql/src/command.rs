@@ -6,6 +6,7 @@ use std::sync::Arc;
 use model::catalog::{ObjectClass, Privileges};
 use model::{LockMode, SqlError, Type};
 
+use crate::partition_command::PartitionCommand;
 use crate::{Statement, ast};
 
 /// The dotted parts of a name.
@@ -58,6 +59,7 @@ pub(crate) enum Command {
         owner: RoleName,
     },
     CreateTable(CreateTable),
+    Partition(Box<PartitionCommand>),
     CreateView(CreateView),
     DropIndex {
         names: Vec<Name>,
@@ -81,7 +83,8 @@ pub(crate) enum Command {
         if_exists: bool,
         cascade: bool,
     },
-    Truncate(Vec<Name>),
+    /// Each with whether it was written with ONLY.
+    Truncate(Vec<(Name, bool)>),
     Role(RoleCommand),
     Grant(GrantCommand),
     /// An empty text removes the comment.

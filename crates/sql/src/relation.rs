@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View};
+use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -82,11 +82,10 @@ impl Binder<'_> {
         refuse(self.is_superuser() && self.is_system_relation(name), "writing to a system catalog")
     }
 
+    /// A partition comes as a table that has only its rows.
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
-        match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
-            Relation::Table(table) => Ok(table),
-            Relation::View(view) => Err(wrong_kind(&view.name, "table")),
-        }
+        let relation = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
+        self.catalog.table_of(&relation).ok_or_else(|| wrong_kind(relation.name(), "table"))
     }
 
     /// For a statement in which PostgreSQL would take a view too.
@@ -138,8 +137,9 @@ impl Binder<'_> {
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
-            Relation::Table(table) => {
-                let (scan, source) = self.scan(table, alias);
+            Relation::Table(_) | Relation::Partition(_) => {
+                let table = self.catalog.table_of(relation).ok_or_else(changed_meanwhile)?;
+                let (scan, source) = self.scan(&table, alias);
                 (Logical::Scan(scan), source)
             }
             Relation::View(view) => {
@@ -166,7 +166,12 @@ impl Binder<'_> {
             fields.push(Field { name: stored.name.clone(), column });
         }
         columns.push((segment_id, ScanColumn::SegmentId));
-        let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
+        let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
+        if table.partitioning.is_declared() || self.catalog.partition(table.id).is_some() {
+            let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
+            columns.push((column, ScanColumn::PartitionId));
+            hidden.push(Field { name: "tableoid".to_owned(), column });
+        }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
         (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, ..Source::default() })
     }

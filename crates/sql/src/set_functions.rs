@@ -16,6 +16,8 @@ pub(crate) fn returns_set(name: &str) -> bool {
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
+        "pg_partition_ancestors" => Some(&["relid"]),
+        "pg_partition_tree" => Some(&["relid", "parentrelid", "isleaf", "level"]),
         "pg_get_keywords" => Some(&["word", "catcode", "barelabel", "catdesc", "baredesc"]),
         _ => None,
     }

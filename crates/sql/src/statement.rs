@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
-use model::{Type, Value};
+use model::{SqlError, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
 
@@ -22,6 +22,7 @@ pub enum Statement {
         tag: &'static str,
         changes: Vec<CatalogChange>,
     },
+    Reorganize(Box<Reorganize>),
     Explain {
         statement: Box<Statement>,
         analyze: bool,
@@ -91,6 +92,16 @@ impl Statement {
             _ => None,
         }
     }
+}
+
+/// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
+#[derive(Clone, Debug)]
+pub struct Reorganize {
+    pub tag: &'static str,
+    pub changes: Vec<CatalogChange>,
+    /// Each query counts rows that forbid the change, which then fails with this error.
+    pub violations: Vec<(Query, SqlError)>,
+    pub moves: Option<Write>,
 }
 
 #[derive(Clone, Debug)]

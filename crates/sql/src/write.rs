@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Coercion, Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Distribution, Privileges, Relation, Table, TableColumn};
+use model::catalog::{Distribution, Privileges, Table, TableColumn};
 use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 
 use crate::binder::Binder;
 use crate::column_names::{column_position, column_positions};
+use crate::partitions::{without_partitions, written_table};
 use crate::query::Rows;
 use crate::relation::no_such_relation;
 use crate::scalar::{coerce_or, is_null, not, round_time};
@@ -24,15 +25,17 @@ use crate::{Statement, Write, WriteVerb};
 /// The rows that an UPDATE or DELETE has found.
 struct Found {
     plan: Logical,
+    /// The target, with only the partitions that were searched.
+    table: Arc<Table>,
     segment_id: Column,
     row_id: Column,
 }
 
 impl Found {
-    fn delete(self, table: &Arc<Table>) -> Logical {
+    fn delete(self) -> Logical {
         Logical::Delete {
             input: Box::new(self.plan),
-            table: table.clone(),
+            table: self.table,
             segment_id: self.segment_id,
             row_id: self.row_id,
         }
@@ -63,12 +66,12 @@ pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
 
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
-        let ast::Write { with, table: name, alias, action, returning, assigned_field } = write;
+        let ast::Write { with, table: name, only, alias, action, returning, assigned_field } = write;
         self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
-        let Relation::Table(table) = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? else {
-            return Err(SqlError::unsupported("writing to a view"));
-        };
+        let relation = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
+        let table = self.catalog.table_of(&relation).ok_or_else(|| SqlError::unsupported("writing to a view"))?;
+        let table = if *only { without_partitions(&table) } else { table };
         if let Some((column, field)) = assigned_field {
             let ty = table.columns[column_position(&table, column)?].ty;
             let message = format!(
@@ -81,7 +84,9 @@ impl Binder<'_> {
             ast::WriteAction::Update { .. } => (WriteVerb::Update, LockMode::Modify, Privileges::UPDATE),
             ast::WriteAction::Delete(_) => (WriteVerb::Delete, LockMode::Modify, Privileges::DELETE),
         };
-        self.lock(table.id, mode);
+        // The partitions whose rows change are locked once it is known which they are.
+        let is_pruned = mode == LockMode::Modify && table.partitioning.is_declared();
+        self.lock(table.id, if is_pruned { mode.intention() } else { mode });
         self.require_on_rows(table.id, privilege);
         let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
@@ -92,7 +97,7 @@ impl Binder<'_> {
                     ast::WriteAction::Update { assignments, search } => {
                         binder.update(&table, alias, assignments, search)?
                     }
-                    ast::WriteAction::Delete(search) => binder.find_rows(&table, alias, search)?.delete(&table),
+                    ast::WriteAction::Delete(search) => binder.find_rows(&table, alias, search)?.delete(),
                 };
                 let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
                 // The table's own constraints have read the new row.
@@ -102,6 +107,7 @@ impl Binder<'_> {
                 Ok(Rows { plan, outputs })
             })
         })?;
+        let table = written_table(&rows.plan, table);
         self.finish_write(verb, table, rows, returning.is_some())
     }
 
@@ -208,6 +214,7 @@ impl Binder<'_> {
             let violated = not(self.check_condition(table, &check.condition, row.clone())?);
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
         }
+        checks.extend(self.partition_checks(table, &values)?);
         let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
         Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
     }
@@ -220,13 +227,14 @@ impl Binder<'_> {
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);
         let plan = self.cross_join_items(Some(Logical::Scan(scan)), &search.others)?;
-        let plan = self.where_clause(plan, search.condition.as_ref())?;
+        let mut plan = self.where_clause(plan, search.condition.as_ref())?;
         if table.distribution == Distribution::Replicated && reads(&plan, segment_id) {
             // Each segment finds the rows in its own copy, so each would change different ones.
             return Err(SqlError::unsupported("choosing the rows to change in a replicated table by gp_segment_id"));
         }
         self.require_select_if_target_is_read(table);
-        Ok(Found { plan, segment_id, row_id })
+        let table = self.lock_searched_partitions(&mut plan, table, row_id);
+        Ok(Found { plan, table, segment_id, row_id })
     }
 
     fn update(
@@ -251,7 +259,15 @@ impl Binder<'_> {
         }
         self.require_select_if_target_is_read(table);
         found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
-        let (plan, row) = self.store(found.delete(table).extend(computed), table, values)?;
+        let key = table.partitioning.key_columns();
+        let is_assigned = |value: &Column| computed.iter().any(|(new, _)| new == value);
+        let may_move =
+            table.columns.iter().zip(&values).any(|(it, value)| key.contains(&it.number) && is_assigned(value));
+        if may_move {
+            self.lock(table.id, LockMode::Append);
+        }
+        let table = if may_move { table.clone() } else { found.table.clone() };
+        let (plan, row) = self.store(found.delete().extend(computed), &table, values)?;
         let target = &mut self.level().sources[0];
         (target.fields, target.hidden) = (row.fields, Vec::new());
         Ok(plan)

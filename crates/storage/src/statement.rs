@@ -112,6 +112,11 @@ impl Statement {
         Ok(Some(files))
     }
 
+    /// How many storages it has written to so far.
+    pub fn storages_written(&self) -> usize {
+        self.writes.lock().len()
+    }
+
     /// Hands the writes to the transaction, and returns whether there were any.
     pub fn finish(&self) -> Result<bool> {
         let mut tables = std::mem::take(&mut *self.writes.lock());

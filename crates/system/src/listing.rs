@@ -97,7 +97,7 @@ fn as_view(heading: &Heading) -> Relation {
 
 /// Whether PostgreSQL would call it a table.
 pub(crate) fn is_table(relation: &Relation) -> bool {
-    relation.as_table().is_some() || relation.id() < FIRST_VIEW
+    relation.is_table_or_partition() || relation.id() < FIRST_VIEW
 }
 
 /// A view, if it is a user's. The system's have no query.

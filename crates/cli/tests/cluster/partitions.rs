@@ -1,4 +1,4 @@
-//! Tables of several partitions, which only `ledgerline.table_partitions` can make, on real segments.
+//! Tables of several partitions, as `ledgerline.table_partitions` makes them, on real segments.
 
 use testbed::{Cluster, Role, Session, eventually};
 

@@ -24,6 +24,7 @@ mod fallible;
 mod from;
 mod kind;
 mod overflow;
+mod partitions;
 mod patterns;
 mod query;
 mod round;

@@ -160,11 +160,13 @@ impl Round {
         must(&mut self.ours, &schema).await;
         // In a third of the rounds, tables lie on different numbers of segments, as in a cluster that has grown.
         let widths = Dice::new(!self.seed, &[]);
-        for Table { relation, definition, distribution, filling, .. } in &self.tables {
+        let partitions = Dice::new(self.seed.rotate_left(32), &[]);
+        for table @ Table { relation, definition, distribution, filling, .. } in &self.tables {
             if self.seed % 3 == 2 {
                 self.history.push(format!("SET ledgerline.table_segments = {}", widths.pick(&[0, 1, 2, 2, 3])));
             }
-            self.history.push(format!("{definition} DISTRIBUTED {distribution}"));
+            let clause = partitions.maybe(35, || crate::partitions::partition_clause(table, &partitions));
+            self.history.push(format!("{definition} DISTRIBUTED {distribution} {}", clause.unwrap_or_default()));
             self.history.extend_from_slice(filling);
             reference.extend([definition.clone(), filling.join(";"), format!("ANALYZE {}", relation.sql)]);
         }

@@ -9,6 +9,7 @@ mod drivers;
 mod memory;
 mod narrow;
 mod outside;
+mod partitions;
 mod probes;
 mod protocol;
 mod reclamation;

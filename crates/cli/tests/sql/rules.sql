@@ -16,6 +16,10 @@ CREATE TABLE long (id int, g int) DISTRIBUTED BY (id);
 INSERT INTO long SELECT n, n % 3 FROM generate_series(1, 300000) n;
 CREATE TABLE lopsided (id int, owner int) DISTRIBUTED BY (id);
 INSERT INTO lopsided SELECT n, CASE WHEN n % 20 < 11 THEN 0 WHEN n % 1000 < 999 THEN n % 5000 END FROM generate_series(1, 500000) n;
+CREATE TABLE months (id int, day date) PARTITION BY RANGE (day) DISTRIBUTED BY (id);
+CREATE TABLE january PARTITION OF months FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
+CREATE TABLE other_months PARTITION OF months DEFAULT;
+INSERT INTO months SELECT n, date '2024-01-01' + n FROM generate_series(0, 99) n;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -318,6 +322,10 @@ WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT max(x.v + y.v) FRO
 SELECT * FROM dim WHERE id = 7;
 -- does not fire: direct_dispatch
 SELECT * FROM dim WHERE id = 7 OR grp = 1;
+-- fires: partition_pruning
+SELECT * FROM months WHERE day BETWEEN '2024-01-10' AND '2024-01-31';
+-- does not fire: partition_pruning
+SELECT * FROM months WHERE day BETWEEN '2024-01-10' AND '2024-02-01';
 -- fires: filter_reordering
 SELECT id FROM fact WHERE tag <> 'x' AND k = 5;
 -- does not fire: filter_reordering

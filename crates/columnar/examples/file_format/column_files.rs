@@ -66,6 +66,7 @@ impl ColumnFiles {
     /// Returns the rows found.
     pub fn scan(&self, query: &Query, each_batch: &mut dyn FnMut()) -> usize {
         let request = ScanRequest {
+            partitions: Vec::new(),
             files: self.files.clone(),
             plan: &plan(query),
             output: &query.output.iter().map(|&position| column(position).id).collect::<Vec<_>>(),

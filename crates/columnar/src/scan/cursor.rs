@@ -405,6 +405,10 @@ impl Place<'_> {
                 let constant = known.unwrap_or_else(|| repeat(value, self.scan.columns[column].0.layout(), rows));
                 state.constant.insert(constant).slice(0, rows)
             }
+            Origin::PartitionId(partitions) => {
+                let (_, id) = partitions[partitions.partition_point(|(end, _)| *end <= *file)];
+                Arc::new(Int64Array::from_value(id.0.into(), positions.map_or(self.rows() as usize, <[u32]>::len)))
+            }
             Origin::RowId => {
                 let id = |row: u32| row_id(*file, self.first_row() + row);
                 Arc::new(match positions {

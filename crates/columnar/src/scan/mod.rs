@@ -29,7 +29,7 @@ use std::sync::{Arc, OnceLock};
 use expr::{Column, ColumnId, Context};
 use memory::{Account, Reservation};
 use model::catalog::TableColumn;
-use model::{ColumnNumber, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
@@ -55,6 +55,8 @@ const MORSEL_ROWS: u64 = (MORSEL_BLOCKS * model::batch::BATCH_ROWS) as u64;
 /// What a scan reads, and what it outputs.
 pub struct ScanRequest<'a> {
     pub files: Arc<[VisibleFile]>,
+    /// Each partition's id, with the position in `files` at which its own end. Only a scan of `tableoid` needs them.
+    pub partitions: Vec<(usize, ObjectId)>,
     pub plan: &'a plan::physical::Scan,
     /// Any of the plan's columns, in any order.
     pub output: &'a [ColumnId],
@@ -96,6 +98,7 @@ enum ColumnOrigin {
     Stored(ColumnNumber, Value),
     Constant(Value),
     RowId,
+    PartitionId(Vec<(usize, ObjectId)>),
 }
 
 /// Where one of the scan's columns comes from, in one file.
@@ -105,6 +108,7 @@ enum Origin<'a> {
     File(usize),
     Constant(&'a Value),
     RowId,
+    PartitionId(&'a [(usize, ObjectId)]),
 }
 
 #[derive(Default)]
@@ -145,6 +149,7 @@ impl Scan {
             ScanColumn::Stored(stored) => (column.ty, ColumnOrigin::Stored(stored.number, stored.missing.clone())),
             ScanColumn::SegmentId => (column.ty, ColumnOrigin::Constant(Value::Int(request.segment.0.into()))),
             ScanColumn::RowId => (column.ty, ColumnOrigin::RowId),
+            ScanColumn::PartitionId => (column.ty, ColumnOrigin::PartitionId(request.partitions.clone())),
         };
         let ids: Vec<ColumnId> = columns.iter().map(|column| column.id).collect();
         let filters = Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?;
@@ -371,6 +376,7 @@ impl Scan {
             (Some(position), _) => Origin::File(position),
             (None, ColumnOrigin::Stored(_, value) | ColumnOrigin::Constant(value)) => Origin::Constant(value),
             (None, ColumnOrigin::RowId) => Origin::RowId,
+            (None, ColumnOrigin::PartitionId(partitions)) => Origin::PartitionId(partitions),
         }
     }
 
@@ -395,7 +401,7 @@ impl Scan {
         match self.origin(stored, column) {
             Origin::File(position) => file_zone(position),
             Origin::Constant(value) => Zone::of_constant(value, rows),
-            Origin::RowId => Zone::UNKNOWN,
+            Origin::RowId | Origin::PartitionId(_) => Zone::UNKNOWN,
         }
     }
 }

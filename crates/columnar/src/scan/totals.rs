@@ -74,6 +74,7 @@ impl Scan {
         let is_known = |total: &Total| match *total {
             Total::Rows => true,
             _ if live_rows < rows.into() => false,
+            Total::Min(output) | Total::Max(output) if zone(output) == Zone::UNKNOWN => false,
             Total::Count(_) => true,
             Total::Min(output) => is_exact(output, zone(output).min),
             Total::Max(output) => is_exact(output, zone(output).max),

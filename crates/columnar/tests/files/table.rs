@@ -153,6 +153,7 @@ impl Query {
             runtime_filters: Vec::new(),
         };
         let request = ScanRequest {
+            partitions: Vec::new(),
             files: files.into(),
             plan: &plan,
             output: &self.output.iter().map(|&position| ColumnId(position as u32)).collect::<Vec<_>>(),

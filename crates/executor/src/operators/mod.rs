@@ -14,6 +14,7 @@ pub(crate) mod rowwise;
 pub(crate) mod seen;
 pub(crate) mod series;
 pub mod sort;
+pub(crate) mod table_writer;
 mod update;
 pub mod window;
 pub(crate) mod write;

@@ -22,7 +22,8 @@ use roaring::RoaringBitmap;
 use crate::NewFile;
 use crate::operator::Setup;
 use crate::operators::sort::{Sorted, Sorter};
-use crate::operators::write::{Change, TableWriter, Target};
+use crate::operators::table_writer::TableWriter;
+use crate::operators::write::{Change, Target};
 use crate::rowset::block::Widths;
 
 /// Each patch adds to the transaction's write set, which is in memory and must fit in a message. Past this, rows are moved.
@@ -98,7 +99,7 @@ impl Update {
             records: setup.memory.reservation(),
             cursor: None,
             table_order: columns.iter().filter_map(place).collect(),
-            writer: TableWriter::new(target.clone(), table, stored, &setup.memory)?,
+            writer: TableWriter::new(target.clone(), table, stored, setup)?,
             target,
             changed,
             kept,

@@ -5,33 +5,30 @@
 //!
 //! Invariant: the last worker's stream does not end until the change has been handed to [`Tables`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use arrow::array::{AsArray, UInt32Array};
+use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
 use columnar::{FileWriter, WriteOptions};
 use expr::{Column, Evaluator};
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
-use model::catalog::PartitionIndex;
-use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, SqlState, StorageId, Type};
+use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, StorageId, Type};
 use plan::logical::Check;
 use plan::physical::{Node, Operator, TableRef};
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
 use crate::operators::rowwise::keep;
+use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
 use crate::rowset::columns::{position, positions};
 use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
 use crate::{NewFile, Tables};
-
-/// How many partitions an insert writes to at once. Each open file holds a row group in memory.
-pub const MOST_OPEN_FILES: usize = 4;
 
 #[derive(Clone)]
 pub struct Target {
@@ -100,7 +97,7 @@ pub fn insert(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> R
         }
         None => {
             let columns = values.iter().map(|(number, column)| (*number, column.ty)).collect();
-            Box::new(TableWriter::new(target, table, columns, &setup.memory)?)
+            Box::new(TableWriter::new(target, table, columns, setup)?)
         }
     };
     run_change(node, Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink }, input)
@@ -125,93 +122,6 @@ impl Change for Insertion {
 
     fn finish(&mut self) -> Result<bool> {
         self.sink.finish()
-    }
-}
-
-impl Change for TableWriter {
-    fn apply(&mut self, batch: Batch) -> Result<Batch> {
-        self.write(&batch).map(|()| batch)
-    }
-
-    fn finish(&mut self) -> Result<bool> {
-        self.open.iter_mut().try_for_each(Appender::finish).map(|()| true)
-    }
-}
-
-/// Adds each row to its partition.
-pub(super) struct TableWriter {
-    target: Target,
-    table: TableRef,
-    index: PartitionIndex,
-    /// The positions of the partition key among `columns`.
-    key: Vec<usize>,
-    columns: Vec<(ColumnNumber, Type)>,
-    memory: Account,
-    /// With the one that was written last at the back.
-    open: VecDeque<Appender>,
-}
-
-impl TableWriter {
-    pub fn new(
-        mut target: Target,
-        table: &TableRef,
-        columns: Vec<(ColumnNumber, Type)>,
-        memory: &Account,
-    ) -> Result<Self> {
-        let position = |key: &ColumnNumber| columns.iter().position(|(number, _)| number == key);
-        let key = table.partitioning.key.iter().map(position).collect::<Option<_>>();
-        target.options.indexed.clone_from(&table.indexed);
-        Ok(Self {
-            target,
-            table: table.clone(),
-            index: PartitionIndex::new(&table.partitioning)?,
-            key: key.ok_or_else(|| SqlError::internal("a partition key is not among the columns"))?,
-            columns,
-            memory: memory.clone(),
-            open: VecDeque::new(),
-        })
-    }
-
-    fn write(&mut self, batch: &Batch) -> Result<()> {
-        if self.target.segment.0 >= self.table.segments {
-            // A broadcast also reaches the segments that keep no copy. Any other row would be lost here.
-            if self.table.is_replicated || batch.rows() == 0 {
-                return Ok(());
-            }
-            return Err(SqlError::internal("a row was sent to a segment that its table does not lie on"));
-        }
-        if let Some(storage) = self.table.partitioning.only_storage() {
-            return self.appender(storage)?.write(batch);
-        }
-        let keys = batch.project(&self.key).flatten()?;
-        let mut rows_by_partition = BTreeMap::<usize, Vec<u32>>::new();
-        for row in 0..keys.rows() {
-            let partition = self.index.find(&keys.row(row)).ok_or_else(|| self.no_partition())?;
-            rows_by_partition.entry(partition).or_default().push(row as u32);
-        }
-        for (partition, rows) in rows_by_partition {
-            let storage = self.table.partitioning.partitions[partition].storage;
-            self.appender(storage)?.write(&batch.take(&UInt32Array::from(rows))?)?;
-        }
-        Ok(())
-    }
-
-    /// If too many files are open, it finishes the one that has waited longest for a row.
-    fn appender(&mut self, storage: StorageId) -> Result<&mut Appender> {
-        let position = self.open.iter().position(|appender| appender.storage == storage);
-        let appender = position
-            .and_then(|position| self.open.remove(position))
-            .unwrap_or_else(|| Appender::new(self.target.clone(), storage, self.columns.clone(), &self.memory));
-        if self.open.len() == MOST_OPEN_FILES {
-            self.open.pop_front().map_or(Ok(()), |mut oldest| oldest.finish())?;
-        }
-        self.open.push_back(appender);
-        Ok(self.open.back_mut().expect("one was just added"))
-    }
-
-    fn no_partition(&self) -> SqlError {
-        let message = format!("no partition of relation \"{}\" found for row", self.table.name);
-        SqlError::new(SqlState::CHECK_VIOLATION, message)
     }
 }
 

@@ -137,6 +137,7 @@ impl Executor {
             observations = self.observe_run(run.clone(), plan.clone(), nodes).await?;
         }
         let load = run.load_counters(&plan, &metrics);
-        Ok(JobReport { load, metrics, wrote: run.local.wrote.load(Relaxed), fired, observations })
+        let wrote = run.local.wrote.load(Relaxed);
+        Ok(JobReport { load, metrics, wrote, fired, observations, ..JobReport::default() })
     }
 }

@@ -8,6 +8,7 @@ use plan::physical::{Gang, Node, Operator, Plan};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
+use crate::operators::table_writer::MOST_OPEN_FILES;
 use crate::operators::{aggregate, fetch, join, partition_top_n, ranges, sort, window};
 use crate::runtime::phases::{self, Sink};
 
@@ -144,15 +145,15 @@ impl Sizer {
                 below = motion.senders;
             }
             Operator::Insert { table, values, replaces, .. } => {
-                let open_files = table.partitioning.partitions.len().min(crate::operators::write::MOST_OPEN_FILES);
+                let partitions = table.partitioning.partitions.len();
+                let open_files = partitions.min(MOST_OPEN_FILES);
                 let fetched = replaces.as_ref().map_or(&[][..], |replaces| &replaces.columns);
                 let fetched_width = fetched.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
                 let rows = self.bytes(&node.inputs[0], gang, fetched_width);
                 let columns = values.len().max(fetched.len());
                 let mut most = open_files * for_columns(columns, WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES);
-                if replaces.is_some() {
-                    most += sort::minimum_memory(node);
-                }
+                let sorts = usize::from(replaces.is_some()) + usize::from(partitions > MOST_OPEN_FILES);
+                most += sorts * sort::minimum_memory(node);
                 let buffers = for_columns(fetched.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES);
                 own = MemoryNeed::exactly(rows.min(most).max(OPERATOR_BYTES) + buffers);
             }

@@ -95,6 +95,7 @@ impl Run {
         let open = move |node: &Node, scan: &Scan| -> Result<Option<PendingSample>> {
             let scan = columnar::Scan::new(ScanRequest {
                 files: tables.files_of_all(&scan.table.partitioning.storages().collect::<Vec<_>>())?,
+                partitions: tables.partition_ends(scan)?,
                 plan: scan,
                 output: &[],
                 segment,

@@ -188,6 +188,7 @@ impl Run {
         };
         columnar::Scan::new(ScanRequest {
             files: tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?,
+            partitions: tables.partition_ends(plan)?,
             plan,
             output: &node.column_ids(),
             segment,

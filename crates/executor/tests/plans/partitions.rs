@@ -13,10 +13,10 @@ const WIDTH: i128 = 5000;
 /// Storage `n` takes the `n`th range of [`WIDTH`] numbers from 1. There are more than may be open at once.
 fn by_ranges(has_default: bool) -> TableRef {
     let start = |position: u64| vec![RangeBound::Value(int(1 + i128::from(position) * WIDTH))];
-    let range = |n| Partition { bounds: Bounds::Range { from: start(n), to: start(n + 1) }, storage: StorageId(n) };
-    let default = has_default.then_some(Partition { bounds: Bounds::Default, storage: StorageId(6) });
+    let range = |n| Partition::unnamed(Bounds::Range { from: start(n), to: start(n + 1) }, StorageId(n));
+    let default = has_default.then_some(Partition::unnamed(Bounds::Default, StorageId(6)));
     let partitions = [3, 0, 5, 1, 4, 2].map(range).into_iter().chain(default).collect();
-    let partitioning = Partitioning { key: vec![ColumnNumber(0)], partitions };
+    let partitioning = Partitioning { key: vec![ColumnNumber(0)], partitions, ..Partitioning::default() };
     TableRef { partitioning, ..TableRef::ordinary("numbers", StorageId(0)) }
 }
 

@@ -8,7 +8,9 @@ use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileg
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::numbering::Newest;
-use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
+use crate::catalog::partitions::{
+    Bounds, Branch, NamedPartition, Partition, Partitioning, RangeBound, Relations, Repartition, Strategy, Template,
+};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
@@ -102,7 +104,12 @@ crate::formats! {
     }
 
     struct QualifiedName { 0 => schema: String, 1 => name: String }
-    enum Relation { 0 => Table(0 => table: Arc<Table>), 1 => View(0 => view: Arc<View>) }
+
+    enum Relation {
+        0 => Table(0 => table: Arc<Table>),
+        1 => View(0 => view: Arc<View>),
+        #[since(V2)] 140 => Partition(0 => partition: Arc<NamedPartition>),
+    }
 
     enum CatalogChange {
         0 => CreateSchema { 0 => name: String, 1 => id: ObjectId, 2 => access: Access },
@@ -116,11 +123,12 @@ crate::formats! {
         8 => ReplaceDefaultGrants { 0 => scope: DefaultScope, 1 => old: Grants, 2 => new: Grants },
         9 => DropRole(0 => role_id: RoleId),
         10 => Comment(0 => subject: Subject, 1 => value: Option<Arc<str>>),
+        #[since(V2)] 140 => Repartition(0 => change: Repartition),
     }
 
     struct Catalog {
         0 => schemas: OrdMap<String, ObjectId>,
-        1 => relations: OrdMap<ObjectId, Relation>,
+        1 => relations: Relations,
         2 => names: OrdMap<QualifiedName, ObjectId>,
         3 => roles: Roles,
         4 => access: OrdMap<ObjectId, Access>,
@@ -149,8 +157,52 @@ crate::formats! {
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
     struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
 
-    struct Partitioning { 0 => key: Vec<ColumnNumber>, 1 => partitions: Vec<Partition> }
-    struct Partition { 0 => bounds: Bounds, 1 => storage: StorageId }
+    struct Partitioning {
+        0 => key: Vec<ColumnNumber>,
+        1 => partitions: Vec<Partition>,
+        #[since(V2)] 2 => strategy: Option<Strategy>,
+        #[since(V2)] 3 => branches: Vec<Branch>,
+        #[since(V2)] 4 => templates: Vec<Template>,
+    }
+
+    struct Partition {
+        0 => bounds: Bounds,
+        1 => storage: StorageId,
+        #[since(V2)] 2 => id: Option<ObjectId>,
+        #[since(V2)] 3 => parent: Option<ObjectId>,
+    }
+
+    enum Strategy { 0 => Range, 1 => List }
+
+    struct Branch {
+        0 => id: ObjectId,
+        1 => parent: Option<ObjectId>,
+        2 => bounds: Bounds,
+        3 => key: Vec<ColumnNumber>,
+        4 => strategy: Strategy,
+    }
+
+    struct Template {
+        0 => key: Vec<ColumnNumber>,
+        1 => strategy: Strategy,
+        2 => partitions: Vec<(Option<String>, Bounds)>,
+    }
+
+    struct NamedPartition {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => table: ObjectId,
+        3 => label: Option<String>,
+        4 => checks: Vec<CheckConstraint>;
+        columns
+    }
+
+    struct Repartition {
+        0 => table: ObjectId,
+        1 => removed: Vec<ObjectId>,
+        2 => branches: Vec<Branch>,
+        3 => partitions: Vec<Partition>,
+    }
 
     enum Bounds {
         0 => Default,

@@ -14,18 +14,23 @@ mod numbering;
 mod partitions;
 mod roles;
 
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use numbering::{LAST_ID, Numbering};
-pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
+pub use partitions::{
+    Bounds, Branch, Member, NamedPartition, Partition, PartitionIndex, Partitioning, RangeBound, Repartition, Strategy,
+    Template,
+};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 
 use imbl::OrdMap;
 
 use self::numbering::Newest;
+use self::partitions::Relations;
 use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -79,7 +84,8 @@ impl Table {
         let exists = |number: &ColumnNumber| self.columns.iter().any(|column| column.number == *number);
         let mut indexed = self.indexes.iter().flat_map(|index| &index.columns);
         partitions::require(indexed.all(exists), "an index needs a column that is gone")?;
-        partitions::require(self.partitioning.key.iter().all(exists), "the partition key needs a column that is gone")?;
+        let key = self.partitioning.key_columns();
+        partitions::require(key.iter().all(exists), "the partition key needs a column that is gone")?;
         partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
@@ -159,6 +165,7 @@ impl QualifiedName {
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
+    Partition(Arc<NamedPartition>),
 }
 
 impl Relation {
@@ -166,6 +173,7 @@ impl Relation {
         match self {
             Relation::Table(table) => table.id,
             Relation::View(view) => view.id,
+            Relation::Partition(partition) => partition.id,
         }
     }
 
@@ -173,6 +181,7 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.name,
             Relation::View(view) => &view.name,
+            Relation::Partition(partition) => &partition.name,
         }
     }
 
@@ -180,11 +189,15 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.columns,
             Relation::View(view) => &view.columns,
+            Relation::Partition(partition) => &partition.columns,
         }
     }
 
     pub fn checks(&self) -> &[CheckConstraint] {
-        self.as_table().map_or(&[], |table| &table.checks)
+        match self {
+            Relation::Partition(partition) => &partition.checks,
+            _ => self.as_table().map_or(&[], |table| &table.checks),
+        }
     }
 
     pub fn indexes(&self) -> &[Index] {
@@ -201,8 +214,17 @@ impl Relation {
         if let Relation::Table(table) = self { Some(table) } else { None }
     }
 
+    pub fn as_partition(&self) -> Option<&Arc<NamedPartition>> {
+        if let Relation::Partition(partition) = self { Some(partition) } else { None }
+    }
+
+    /// Whether it is a table or a partition of one, which SQL does not tell apart.
+    pub fn is_table_or_partition(&self) -> bool {
+        matches!(self, Relation::Table(_) | Relation::Partition(_))
+    }
+
     pub fn noun(&self) -> &'static str {
-        if self.as_table().is_some() { "table" } else { "view" }
+        if self.is_table_or_partition() { "table" } else { "view" }
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
@@ -235,7 +257,9 @@ pub enum CatalogChange {
         old: Relation,
         new: Relation,
     },
+    /// The partitions within a table or a branch go with it.
     Drop(ObjectId),
+    Repartition(Repartition),
     CreateRole(Arc<Role>),
     /// Like `Replace`, this change and the next two apply only while the current value is still `old`.
     ReplaceRole {
@@ -259,7 +283,7 @@ pub enum CatalogChange {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Catalog {
     schemas: OrdMap<String, ObjectId>,
-    relations: OrdMap<ObjectId, Relation>,
+    relations: Relations,
     /// The name of an index leads to its table.
     names: OrdMap<QualifiedName, ObjectId>,
     roles: Roles,
@@ -278,7 +302,7 @@ impl Default for Catalog {
         let database = Access::new(ObjectClass::Database, RoleId::BOOTSTRAP);
         Self {
             schemas: OrdMap::unit(DEFAULT_SCHEMA.to_owned(), DEFAULT_SCHEMA_ID),
-            relations: OrdMap::new(),
+            relations: Relations::default(),
             names: OrdMap::new(),
             roles: Roles::default(),
             access: OrdMap::from_iter([(DATABASE, database), (DEFAULT_SCHEMA_ID, schema)]),
@@ -331,9 +355,10 @@ impl Catalog {
         self.relations().filter_map(Relation::as_table)
     }
 
-    /// The views that name this relation.
+    /// The views that name this relation, or a partition within it.
     pub fn dependents(&self, id: ObjectId) -> impl Iterator<Item = &Relation> {
-        self.relations().filter(move |relation| relation.references().any(|referenced| referenced == id))
+        let within: HashSet<_> = self.descendants(id).into_iter().collect();
+        self.relations().filter(move |relation| relation.references().any(|it| it == id || within.contains(&it)))
     }
 
     pub fn roles(&self) -> &Roles {
@@ -381,6 +406,13 @@ impl Catalog {
             next.apply(change)?;
             next.newest.note(change);
         }
+        let repartitioned = changes.iter().filter_map(|change| match change {
+            CatalogChange::Repartition(change) => Some(change.table),
+            _ => None,
+        });
+        for table in repartitioned.collect::<BTreeSet<_>>() {
+            next.get(table).and_then(Relation::as_table).map_or(Ok(()), |table| table.validate())?;
+        }
         Ok(next)
     }
 
@@ -408,14 +440,8 @@ impl Catalog {
                 Ok(())
             }
             CatalogChange::Replace { .. } => Err(changed_meanwhile()),
-            CatalogChange::Drop(id) => {
-                let dropped = self.remove(*id)?;
-                self.access.remove(id);
-                self.forget_orphaned_comments(*id);
-                let dependent = self.dependents(*id).next();
-                let noun = dropped.noun();
-                dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
-            }
+            CatalogChange::Drop(id) => self.drop_relation(*id),
+            CatalogChange::Repartition(change) => self.repartition(change),
             CatalogChange::CreateRole(role) => self.roles.insert(role),
             CatalogChange::ReplaceRole { old, new } if self.roles.remove(old.id)? == *old => self.roles.insert(new),
             CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(old) => {
@@ -430,6 +456,24 @@ impl Catalog {
             CatalogChange::DropRole(id) => self.drop_role(*id),
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
         }
+    }
+
+    fn drop_relation(&mut self, id: ObjectId) -> Result<()> {
+        let within = self.descendants(id);
+        let dependent = self.dependents(id).find(|view| view.id() != id).cloned();
+        let dropped = self.remove(id)?;
+        if let Relation::Partition(partition) = &dropped {
+            self.repartition(&Repartition { table: partition.table, removed: vec![id], ..Repartition::default() })?;
+        }
+        for &partition in &within {
+            self.remove(partition)?;
+        }
+        for object in within.into_iter().chain([id]) {
+            self.access.remove(&object);
+            self.forget_orphaned_comments(object);
+        }
+        let object = format!("{} {}", dropped.noun(), dropped.name().name);
+        dependent.map_or(Ok(()), |view| Err(still_needed(&object, &view)))
     }
 
     fn check_roles_exist(&self, mut roles: impl Iterator<Item = RoleId>) -> Result<()> {
@@ -486,7 +530,7 @@ impl Catalog {
             return Err(changed_meanwhile());
         }
         relation.as_table().map_or(Ok(()), |table| table.validate())?;
-        self.relations.insert(relation.id(), relation.clone());
+        self.relations.put(relation);
         Ok(())
     }
 

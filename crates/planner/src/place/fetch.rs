@@ -408,7 +408,7 @@ fn scan_of<'p>(leaf: &Step<'p>) -> &'p Scan {
 fn stored_columns(scan: &Scan) -> Vec<Carried> {
     let carried = |(name, source): &(Column, ScanColumn)| match source {
         ScanColumn::Stored(stored) => Some(Carried { name: *name, scanned: name.id, stored: stored.clone() }),
-        ScanColumn::SegmentId | ScanColumn::RowId => None,
+        ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId => None,
     };
     scan.columns.iter().filter_map(carried).collect()
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::catalog::{Distribution, Table};
+use model::catalog::{Distribution, Partitioning, Table};
 use model::distribution::{hash_values, segment_of};
 use model::{ColumnNumber, Result, Rule, SegmentId, Type, Value};
 use plan::CopyOrigin;
@@ -32,9 +32,13 @@ const FILE_VALUE_BYTES: f64 = 4.0;
 const SPLIT_SERIES_ROWS: f64 = 10_000.0;
 
 pub fn table_ref(table: &Table) -> TableRef {
+    table_ref_with(table, table.partitioning.clone())
+}
+
+fn table_ref_with(table: &Table, partitioning: Partitioning) -> TableRef {
     TableRef {
         name: table.name.name.clone(),
-        partitioning: table.partitioning.clone(),
+        partitioning,
         segments: table.segments,
         is_replicated: table.distribution == Distribution::Replicated,
         indexed: table.indexed_columns(),
@@ -112,10 +116,20 @@ impl Planner<'_> {
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
-        let Scan { table, alias, columns } = scan;
-        let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
+        let table = table_ref_with(&scan.table, self.partitions_to_read(&scan, &filters));
+        let Scan { alias, columns, .. } = scan;
+        let scan = physical::Scan { table, alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { resident_row_ids, guess, ..path }))
+    }
+
+    /// A row id counts the files of the partitions that are read, and a write must count alike. So a scan that names rows
+    /// for one keeps its partitions, which the binder has pruned already.
+    fn partitions_to_read(&self, scan: &Scan, filters: &[Expr]) -> Partitioning {
+        let names_rows = scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId);
+        let pruned = (!names_rows).then(|| plan::partitions::prune(scan, filters)).flatten();
+        let pruned = pruned.filter(|_| self.rules().try_fire(Rule::PartitionPruning));
+        pruned.as_ref().unwrap_or(&scan.table.partitioning).without_bounds()
     }
 
     /// Offers a scan's columns for fetching late. Those that are already expected to be fetched weigh no more than
@@ -150,6 +164,10 @@ impl Planner<'_> {
                     ColumnProfile { distinct: segments, domain: segments, ..unknown }
                 }
                 ScanColumn::RowId => unknown,
+                ScanColumn::PartitionId => {
+                    let partitions = (scan.table.storages().len() as f64).clamp(1.0, rows.max(1.0));
+                    ColumnProfile { distinct: partitions, domain: partitions, ..unknown }
+                }
             };
             columns.insert(column.id, profile);
         }

@@ -15,7 +15,7 @@ pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
         let (kept, changed): (Vec<_>, Vec<_>) = (table.columns.iter().map(|column| column.number))
             .zip(values.iter().copied())
             .partition(|stored| scanned.contains(stored));
-        if deleted_from.id != table.id
+        if deleted_from != table
             || changed.is_empty()
             || kept.is_empty()
             || changed.iter().any(|(number, _)| may_move_rows(table, *number))
@@ -41,7 +41,7 @@ fn scanned_with(plan: &Logical, row_id: Column) -> Vec<(ColumnNumber, Column)> {
         {
             columns.extend(scan.columns.iter().filter_map(|(column, source)| match source {
                 ScanColumn::Stored(stored) => Some((stored.number, *column)),
-                ScanColumn::SegmentId | ScanColumn::RowId => None,
+                ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId => None,
             }));
         }
     });
@@ -51,7 +51,7 @@ fn scanned_with(plan: &Logical, row_id: Column) -> Vec<(ColumnNumber, Column)> {
 /// Whether a new value in this column may have to be stored elsewhere than the old. A replicated row is computed on one
 /// segment for all of them.
 fn may_move_rows(table: &Table, column: ColumnNumber) -> bool {
-    table.partitioning.key.contains(&column)
+    table.partitioning.key_columns().contains(&column)
         || match &table.distribution {
             Distribution::Hashed(key) => key.contains(&column),
             Distribution::Random => false,

@@ -338,6 +338,11 @@ impl ClusterState {
             }
             known.extend(table.storages());
         }
+        for change in &record.catalog {
+            if let CatalogChange::Repartition(change) = change {
+                known.extend(change.partitions.iter().map(|partition| partition.storage));
+            }
+        }
         if !record.storages.iter().all(|storage| known.contains(storage)) {
             return Err(changed_meanwhile());
         }
@@ -455,14 +460,16 @@ mod tests {
             default: None,
             missing: Value::Null,
         };
-        let partition = |&value: &u64| Partition {
-            bounds: Bounds::List(vec![Value::Int(value.into())]),
-            storage: StorageId(value),
-        };
+        let partition =
+            |&value: &u64| Partition::unnamed(Bounds::List(vec![Value::Int(value.into())]), StorageId(value));
         Relation::Table(Arc::new(Table {
             id: ObjectId(20_000),
             name: QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: "t".to_owned() },
-            partitioning: Partitioning { key: vec![key.number], partitions: values.iter().map(partition).collect() },
+            partitioning: Partitioning {
+                key: vec![key.number],
+                partitions: values.iter().map(partition).collect(),
+                ..Partitioning::default()
+            },
             columns: vec![key],
             next_column: ColumnNumber(2),
             distribution: Distribution::Random,

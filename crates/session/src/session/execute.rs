@@ -206,6 +206,7 @@ impl Session {
             Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),

@@ -11,6 +11,7 @@ mod commit;
 mod environment;
 mod execute;
 mod file_log;
+mod reorganize;
 mod statements;
 
 use std::collections::HashMap;

@@ -136,6 +136,7 @@ impl Session {
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
+            Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
             Statement::Explain { statement, analyze, costs, rules } => {
                 self.explain(*statement, analyze, costs, rules, view).await
             }
@@ -179,12 +180,12 @@ impl Session {
         done("CLUSTER")
     }
 
-    fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
+    pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
         let memory = self.bound_memory.clone();
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, table, changes, query, returning } = write;
         self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
@@ -223,7 +224,7 @@ impl Session {
             dispatch.view.is_mirrored = true;
             round_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         }
-        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes };
+        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes, partitions: 0.into() };
         let written = if copy.origin == CopyOrigin::Client {
             self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
             load.read_client(client).await?

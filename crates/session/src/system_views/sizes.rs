@@ -54,10 +54,13 @@ fn measure(live: &Live) -> Pending<'_, ()> {
 
 /// NULL if there is no such relation. Views and the system's relations store nothing.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
-    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.id)?.total.bytes);
-    match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
-        Some(table) => Ok(size(table).into_value()),
-        None => Ok(zero_if_exists(live, args.object(0))),
+    // As in PostgreSQL, the bytes of a partitioned table are its partitions', so that a sum counts them once.
+    let id = args.object(0);
+    let is_partitioned =
+        live.watcher.view.catalog.root_table(id).is_some_and(|it| it.id == id && it.partitioning.is_declared());
+    match live.watcher.sizes.get().and_then(|sizes| sizes.get(&id)).filter(|_| !is_partitioned) {
+        Some(size) => Ok(size.total.bytes.into_value()),
+        None => Ok(zero_if_exists(live, id)),
     }
 }
 
@@ -91,7 +94,10 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
         }
         _ => return Err(SqlError::unsupported("the size of another database")),
     }
-    Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
+    let total = |sizes: &HashMap<_, TableSize>| {
+        live.watcher.view.catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
+    };
+    Ok(live.watcher.sizes.get().map(total).into_value())
 }
 
 impl Watcher {

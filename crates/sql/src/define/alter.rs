@@ -41,13 +41,18 @@ impl Binder<'_> {
                 actions.iter().try_for_each(|action| self.alter_table(&mut table, action))?;
                 Relation::Table(Arc::new(table))
             }
+            Relation::Partition(partition) if kind == ObjectKind::View => {
+                return Err(wrong_kind(&partition.name, "view"));
+            }
+            Relation::Partition(partition) => self.alter_partition(partition, actions)?,
             Relation::View(view) => {
                 let mut view = View::clone(view);
                 actions.iter().try_for_each(|action| self.alter_relation(view.id, &mut view.name, action))?;
                 Relation::View(Arc::new(view))
             }
         };
-        self.replace(old, new)?;
+        self.replace(old.clone(), new.clone())?;
+        self.rename_partitions_after(new.id(), &old.name().name, &new.name().name)?;
         Ok(self.defined(tag))
     }
 
@@ -60,7 +65,7 @@ impl Binder<'_> {
     }
 
     /// What tables and views have in common.
-    fn alter_relation(&mut self, id: ObjectId, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
+    pub(super) fn alter_relation(&mut self, id: ObjectId, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
         match action {
             Alteration::Rename(new) if *new == name.name => {
                 return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{new}\" already exists")));
@@ -141,9 +146,13 @@ impl Binder<'_> {
         let position = column_position(table, name)?;
         let number = table.columns[position].number;
         refuse(table.columns.len() == 1, "a table without columns")?;
+        self.drop_column_of_partitions(table, name, number)?;
 
+        let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == table.id);
+        let reads_it =
+            |view: &View| view.query.relations().filter(is_of_table).any(|id| view.query.reads_column(id, number));
         let user = |dependent: &Relation| match dependent {
-            Relation::View(view) if view.query.reads_column(table.id, number) => Some(view.clone()),
+            Relation::View(view) if reads_it(view) => Some(view.clone()),
             _ => None,
         };
         let users: Vec<_> = self.catalog.dependents(table.id).filter_map(user).collect();

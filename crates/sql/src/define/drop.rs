@@ -32,7 +32,7 @@ impl Binder<'_> {
                     schemas.push(spelling);
                 }
                 ObjectKind::Table | ObjectKind::View if let Some(relation) = self.find_relation(name)? => {
-                    if relation.as_table().is_some() != (kind == ObjectKind::Table) {
+                    if relation.is_table_or_partition() != (kind == ObjectKind::Table) {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
                     self.require_may_drop(&relation)?;
@@ -93,6 +93,12 @@ impl Binder<'_> {
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
         let named: HashSet<_> = pending.iter().copied().collect();
+        // A partition goes with whatever it is in.
+        let goes_with_another = |id: ObjectId| {
+            self.catalog.partition(id).is_some_and(|partition| named.contains(&partition.table))
+                || self.catalog.ancestors(id).iter().any(|ancestor| named.contains(ancestor))
+        };
+        pending.retain(|id| !goes_with_another(*id));
         let mut dropped = HashSet::new();
         while let Some(&id) = pending.last() {
             let dependent = self.catalog.dependents(id).find(|view| cascade || named.contains(&view.id())).cloned();
@@ -115,6 +121,7 @@ impl Binder<'_> {
                 }
                 None => {
                     if self.catalog.get(id).is_some() {
+                        dropped.extend(self.catalog.descendants(id));
                         self.change(CatalogChange::Drop(id))?;
                         dropped.insert(id);
                     }

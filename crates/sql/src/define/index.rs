@@ -30,6 +30,13 @@ impl Binder<'_> {
         self.require_owner(old.id)?;
         let number = |name: &String| Ok(old.columns[column_position(&old, name)?].number);
         let numbers = columns.iter().map(number).collect::<Result<_>>()?;
+        if self.catalog.partition(old.id).is_some() {
+            self.notice(
+                SqlState::SUCCESSFUL_COMPLETION,
+                "a partition has the indexes of its table, skipping".to_owned(),
+            );
+            return Ok(self.defined("CREATE INDEX"));
+        }
         if !version::allows(FormatVersion::V2) {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "indexes need cluster version 2, skipping".to_owned());
             return Ok(self.defined("CREATE INDEX"));

@@ -9,6 +9,7 @@ mod drop;
 mod grants;
 mod index;
 mod ownership;
+mod partitions;
 mod reject_log;
 mod roles;
 mod table;
@@ -53,6 +54,9 @@ impl Binder<'_> {
     }
 
     fn replace(&mut self, old: Relation, new: Relation) -> Result<()> {
+        if old.as_table().is_some() && self.catalog.partition(old.id()).is_some() {
+            return Err(SqlError::unsupported("altering a partition by itself").hint("Alter its table."));
+        }
         self.change(CatalogChange::Replace { old, new })
     }
 

@@ -67,7 +67,8 @@ impl Binder<'_> {
                 let table = Table { is_unlogged, ..self.table_from_elements(name, elements)? };
                 let by_first_column =
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
-                self.create(table, distribution, by_first_column)?;
+                let of_model = self.distribution_of_partitioned_model(elements)?;
+                self.create(table, distribution, of_model.unwrap_or(by_first_column))?;
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
@@ -162,10 +163,18 @@ impl Binder<'_> {
         let model = self.table_for("LIKE", model)?;
         self.require_on_rows(model.id, Privileges::SELECT);
         let mut numbers = HashMap::new();
+        // Its files will then be laid out as a partition's are, so that it can become one without being rewritten.
+        let is_staging = table.columns.is_empty() && self.partitioned_root(model.id).is_some();
         for column in &model.columns {
+            if is_staging {
+                table.next_column = column.number;
+            }
             self.add_column(table, &plain_column(column.name.clone(), column.ty, column.second_digits))?;
             let copy = table.columns.last_mut().expect("a column was added");
             copy.not_null = column.not_null;
+            if is_staging {
+                copy.missing = column.missing.clone();
+            }
             copy.default = column.default.clone().filter(|_| defaults);
             numbers.insert(column.number, copy.number);
         }
@@ -199,7 +208,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn add_check(&mut self, table: &mut Table, name: Option<&String>, condition: Definition) -> Result<()> {
+    pub(super) fn add_check(&mut self, table: &mut Table, name: Option<&String>, condition: Definition) -> Result<()> {
         let used: Vec<_> = table.columns.iter().filter(|column| condition.checks_column(column.number)).collect();
         let stem = match used.as_slice() {
             [only] => format!("{}_{}_check", table.name.name, only.name),
@@ -258,16 +267,23 @@ impl Binder<'_> {
         let Some(key) = key else { return };
         let bound = |power| vec![RangeBound::Value(Value::Int(4i128.pow(power)))];
         table.partitioning.key = vec![key.number];
-        table.partitioning.partitions.extend((0..ranges).map(|power| Partition {
-            bounds: Bounds::Range { from: bound(power), to: bound(power + 1) },
-            storage: StorageId(self.environment.fresh_id()),
+        table.partitioning.partitions.extend((0..ranges).map(|power| {
+            let bounds = Bounds::Range { from: bound(power), to: bound(power + 1) };
+            Partition::unnamed(bounds, StorageId(self.environment.fresh_id()))
         }));
     }
 
-    pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {
-        for name in names {
+    pub fn truncate(&mut self, names: &[(Name, bool)]) -> Result<Statement> {
+        for (name, only) in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
+            if *only && old.partitioning.is_declared() {
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
+            }
+            if self.catalog.partition(old.id).is_some() {
+                self.truncate_partition(old.id)?;
+                continue;
+            }
             let mut new = Table::clone(&old);
             for partition in &mut new.partitioning.partitions {
                 partition.storage = StorageId(self.environment.fresh_id());

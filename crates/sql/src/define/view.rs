@@ -48,7 +48,7 @@ impl Binder<'_> {
                 self.for_stored_text().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
-            Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
+            Some(Relation::Table(_) | Relation::Partition(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;
                 let new = view(old.id);

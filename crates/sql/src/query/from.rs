@@ -7,6 +7,7 @@ use model::Result;
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
+use crate::partitions::without_partitions;
 use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
 use crate::set_functions::{Set, column_names, returns_set};
 use crate::syntax::ast;
@@ -52,7 +53,16 @@ impl Binder<'_> {
         let alias = item.alias.as_ref();
         let start = self.recorded_so_far();
         let (mut plan, source) = match &item.source {
-            ast::FromSource::Named { name, .. } => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
+            ast::FromSource::Named { name, only } => {
+                let (mut plan, source) = self.read_named(name, alias.map(|alias| alias.name.as_str()))?;
+                if *only
+                    && let Logical::Scan(scan) = &mut plan
+                    && source.name.iter().eq([&scan.table.name.schema, &scan.table.name.name])
+                {
+                    scan.table = without_partitions(&scan.table);
+                }
+                (plan, source)
+            }
             ast::FromSource::Function { name, args, with_ordinality } => {
                 self.table_function(name, args, *with_ordinality, alias)?
             }

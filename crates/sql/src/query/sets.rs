@@ -4,7 +4,7 @@
 //! longest has ended. That is one series of places, 1, 2, 3 and so on, from which each set's value follows.
 
 use expr::{Coercion, Column, CompareOp, Expr};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Registry, Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 use plan::logical::{Logical, Series};
 
@@ -52,6 +52,19 @@ impl Binder<'_> {
                 let array = self.evaluated_once(args.remove(0));
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
+            }
+            ("pg_partition_ancestors", [_]) => {
+                let ids = self.scalar_function("(partition ancestors)", args)?;
+                Ok(vec![self.elements(as_array_of(ids, &[Type::Reg(Registry::Class)])?)?.1])
+            }
+            ("pg_partition_tree", [table]) => {
+                let class = &[Type::Reg(Registry::Class)][..];
+                let set = |(position, types): (usize, &[Type])| {
+                    let position = expr::number_literal(&position.to_string())?;
+                    let numbers = self.scalar_function("(partition tree)", vec![table.clone(), position])?;
+                    Ok(self.elements(as_array_of(numbers, types)?)?.1)
+                };
+                [class, class, &[Type::Int4, Type::Bool], &[Type::Int4]].into_iter().enumerate().map(set).collect()
             }
             ("pg_get_keywords", []) => {
                 let set = |(ty, values): (Type, Vec<Value>)| {
@@ -104,7 +117,10 @@ impl Binder<'_> {
         if name == "unnest" && args.len() > 1 {
             return Err(no_such_function(name, &args));
         }
-        refuse(name != EXPAND_ARRAY && column_names(name).is_some(), &format!("{name} outside FROM"))?;
+        refuse(
+            name != EXPAND_ARRAY && column_names(name).is_some_and(|names| names.len() > 1),
+            &format!("{name} outside FROM"),
+        )?;
         let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
         let sets = self.sets(name, args)?;
         let level = self.level();
@@ -200,4 +216,11 @@ fn at_place(Series { column, start, stop, step, .. }: &Series, place: Column) ->
     let has_value = expr::compare(CompareOp::LtEq, place.into(), length.clone())?;
     let branches = vec![(has_value, expr::coerce(value, column.ty, Coercion::Assignment)?)];
     Ok((length, Expr::Case { branches, otherwise: Box::new(Expr::null(column.ty)) }))
+}
+
+/// Casts an array to an array of each of these types in turn.
+fn as_array_of(array: Expr, elements: &[Type]) -> Result<Expr> {
+    elements
+        .iter()
+        .try_fold(array, |array, element| expr::coerce(array, expr::array_type(*element)?, Coercion::Explicit))
 }

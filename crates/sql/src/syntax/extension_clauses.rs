@@ -1,9 +1,11 @@
 //! What a statement's Greenplum clauses said, on its way from [`super::extensions`] to [`super::lower`].
 
 use crate::command::{DistributedBy, RejectClause};
+use crate::partition_command::PartitionBy;
 
 #[derive(Default)]
 pub(super) struct Extensions {
     pub distribution: Option<DistributedBy>,
+    pub partition_by: Option<PartitionBy>,
     pub rejects: Option<RejectClause>,
 }

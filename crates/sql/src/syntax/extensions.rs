@@ -4,12 +4,13 @@
 //! it. It is read from the tokens into [`Extensions`] and then blanked out, so that PostgreSQL's grammar sees only its
 //! own language. To add a clause, add a row and a field.
 
-use grammar::{Token, TokenKind};
-use model::{Result, SqlError, SqlState};
+use grammar::TokenKind;
+use model::{Result, SqlError};
 use plan::RejectLimit;
 
 use super::extension_clauses::Extensions;
-use super::{DistributedBy, Name, RejectClause, Text, ast, parse_expr, syntax_error};
+use super::reader::Reader;
+use super::{DistributedBy, RejectClause, Text, partition_clauses, syntax_error};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -43,15 +44,11 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     // Greenplum's values, such as `orientation=row`, are more than PostgreSQL's grammar takes.
     (Kind::CreateTable, Place::Head, "with (", storage_options),
     (Kind::CreateTable, Place::Column, "encoding (", storage_options),
-    (Kind::CreateTable, Place::Top, "partition by", refuse),
+    (Kind::CreateTable, Place::Top, "partition by", partition_clauses::partition_by),
     (Kind::AlterTable, Place::Column, "encoding (", storage_options),
     (Kind::AlterTable, Place::Top, "set distributed", refuse),
     (Kind::AlterTable, Place::Top, "set with (", refuse),
     (Kind::AlterTable, Place::Top, "expand table", refuse),
-    (Kind::AlterTable, Place::Top, "exchange partition", refuse),
-    (Kind::AlterTable, Place::Top, "split partition", refuse),
-    (Kind::AlterTable, Place::Top, "split default partition", refuse),
-    (Kind::AlterTable, Place::Top, "truncate partition", refuse),
     (Kind::Copy, Place::Top, "log errors", reject_clause),
     (Kind::Copy, Place::Top, "segment reject", reject_clause),
     (Kind::Role, Place::Top, "resource queue", refuse),
@@ -60,20 +57,6 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     (Kind::Definition, Place::Noun, "readable external", refuse),
     (Kind::Definition, Place::Noun, "writable external", refuse),
     (Kind::Definition, Place::Noun, "resource", refuse),
-];
-
-/// These ask for a way of storing rows. Ledgerline has one way, and none of them changes an answer.
-const STORAGE_OPTIONS: &[&str] = &[
-    "appendonly",
-    "appendoptimized",
-    "orientation",
-    "compresstype",
-    "compresslevel",
-    "blocksize",
-    "checksum",
-    "fillfactor",
-    "autovacuum_enabled",
-    "oids",
 ];
 
 pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
@@ -152,25 +135,8 @@ fn distribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> 
     if reader.text.has_words(reader.position, "partition by") { Ok(()) } else { reader.expect_end() }
 }
 
-/// `WITH (...)` or `ENCODING (...)`.
 fn storage_options(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
-    reader.next()?;
-    let option = |reader: &mut Reader| {
-        let name = reader.identifier()?;
-        let mut is_off = false;
-        if reader.eat("=") {
-            reader.eat("-");
-            let value = reader.next()?;
-            let value = reader.text.sql[value.range()].trim_matches(['\'', '"']).to_lowercase();
-            is_off = matches!(value.as_str(), "false" | "off" | "0");
-        }
-        crate::refusal::refuse(name == "oids" && !is_off, "a table WITH OIDS")?;
-        if STORAGE_OPTIONS.contains(&name.as_str()) {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{name}\"")))
-    };
-    reader.list(option).map(drop)
+    reader.storage_options().map(drop)
 }
 
 fn reject_clause(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
@@ -188,78 +154,4 @@ fn reject_clause(reader: &mut Reader, extensions: &mut Extensions) -> Result<()>
     };
     extensions.rejects = Some(RejectClause { logs, into, limit });
     reader.expect_end()
-}
-
-/// A position in a clause.
-struct Reader<'a> {
-    text: &'a Text<'a>,
-    position: usize,
-    first_words: &'static str,
-}
-
-impl Reader<'_> {
-    fn unexpected(&self) -> SqlError {
-        match self.text.tokens.get(self.position) {
-            Some(token) => syntax_error(format!("syntax error at or near \"{}\"", &self.text.sql[token.range()])),
-            None => syntax_error("syntax error at end of input"),
-        }
-    }
-
-    fn next(&mut self) -> Result<Token> {
-        let token = self.text.tokens.get(self.position).filter(|token| !token.is_semicolon() && token.nesting() == 0);
-        let token = *token.ok_or_else(|| self.unexpected())?;
-        self.position += 1;
-        Ok(token)
-    }
-
-    fn eat(&mut self, words: &str) -> bool {
-        let is_next = self.text.has_words(self.position, words);
-        if is_next {
-            self.position += words.split(' ').count();
-        }
-        is_next
-    }
-
-    fn expect(&mut self, words: &str) -> Result<()> {
-        if self.eat(words) { Ok(()) } else { Err(self.unexpected()) }
-    }
-
-    fn expect_end(&self) -> Result<()> {
-        if self.text.tokens.get(self.position).is_none_or(Token::is_semicolon) {
-            Ok(())
-        } else {
-            Err(self.unexpected())
-        }
-    }
-
-    /// A name with any periods. The grammar reads it as it would a column's, so quoting and case work as everywhere.
-    fn name(&mut self) -> Result<Name> {
-        let start = self.position;
-        let unexpected = self.unexpected();
-        self.next()?;
-        while self.eat(".") {
-            self.next()?;
-        }
-        match parse_expr(self.text.between(start..self.position)) {
-            Ok(ast::Expr::Column(name)) => Ok(name),
-            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
-            _ => Err(unexpected),
-        }
-    }
-
-    fn identifier(&mut self) -> Result<String> {
-        let [name] = self.name()?.try_into().map_err(|_| syntax_error("syntax error at or near \".\""))?;
-        Ok(name)
-    }
-
-    /// One or more items in parentheses.
-    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
-        self.expect("(")?;
-        let mut items = vec![item(self)?];
-        while self.eat(",") {
-            items.push(item(self)?);
-        }
-        self.expect(")")?;
-        Ok(items)
-    }
 }

@@ -10,6 +10,8 @@ mod extension_clauses;
 mod extensions;
 mod long_lists;
 mod lower;
+mod partition_clauses;
+mod reader;
 mod redact;
 mod text;
 
@@ -44,7 +46,16 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
     (error.state == SqlState::SYNTAX_ERROR && !error.message.ends_with(" at end of input")).then_some(error)
 }
 
-fn parse_statement(mut text: Text) -> Result<Command> {
+fn parse_statement(text: Text) -> Result<Command> {
+    match partition_clauses::alter_table(&text) {
+        Some(Ok(command)) => Ok(command),
+        // A column may be called `partition`.
+        Some(Err(error)) => parse_with_grammar(text).map_err(|_| error),
+        None => parse_with_grammar(text),
+    }
+}
+
+fn parse_with_grammar(mut text: Text) -> Result<Command> {
     let extensions = extensions::take_from(&mut text)?;
     let lists = long_lists::find(&text.tokens);
     let short = long_lists::shortened(&text, &lists);

@@ -62,7 +62,7 @@ const TABLES: System = relation!(information_schema.tables(13004), |snapshot|
         user_defined_type_catalog: Name = NULL,
         user_defined_type_schema: Name = NULL,
         user_defined_type_name: Name = NULL,
-        is_insertable_into: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+        is_insertable_into: Varchar(None) = yes_or_no(relation.is_table_or_partition()),
         is_typed: Varchar(None) = "NO",
         commit_action: Varchar(None) = NULL,
     }
@@ -189,6 +189,6 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         identity_cycle: Varchar(None) = "NO",
         is_generated: Varchar(None) = "NEVER",
         generation_expression: Varchar(None) = NULL,
-        is_updatable: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+        is_updatable: Varchar(None) = yes_or_no(relation.is_table_or_partition()),
     }
 );

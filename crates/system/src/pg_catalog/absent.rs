@@ -45,9 +45,6 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_foreign_table(3118) {
             ftrelid: Oid, ftserver: Oid, ftoptions: TEXT_ARRAY,
         }
-        pg_catalog.pg_inherits(2611) {
-            inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
-        }
         pg_catalog.pg_matviews(12038) {
             schemaname: Name, matviewname: Name, matviewowner: Name, tablespace: Name, hasindexes: Bool,
             ispopulated: Bool, definition: Text,
@@ -58,10 +55,6 @@ pub const MODULE: Module<Snapshot> = Module {
         }
         pg_catalog.pg_opfamily(2753) {
             oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
-        }
-        pg_catalog.pg_partitioned_table(3350) {
-            partrelid: Oid, partstrat: InternalChar, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
-            partclass: OidVector, partcollation: OidVector, partexprs: NodeTree,
         }
         pg_catalog.pg_policies(12018) {
             schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: NAME_ARRAY, cmd: Text,

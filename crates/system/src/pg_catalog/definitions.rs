@@ -21,22 +21,20 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_get_expr", &[Text, Oid], Text, respelled),
         function("pg_get_expr", &[Text, Oid, Bool], Text, respelled),
         function("pg_get_table_distributedby", &[Oid], Text, |snapshot, args| {
-            let table = snapshot.catalog.get(args.object(0)).and_then(Relation::as_table);
+            let table = snapshot.catalog.root_table(args.object(0));
             Ok(table.map(|table| distributed_by(table)).into_value())
         }),
         function("pg_get_ruledef", &[Oid], Text, rule),
         function("pg_get_ruledef", &[Oid, Bool], Text, rule),
         // No view can be written through. For a table, these are the bits of UPDATE, INSERT and DELETE.
         function("pg_relation_is_updatable", &[Oid, Bool], Int4, |snapshot, args| {
-            let table = snapshot.catalog.get(args.object(0)).and_then(Relation::as_table);
+            let table = snapshot.catalog.root_table(args.object(0));
             Ok(table.map_or(0, |_| 0b11100).into_value())
         }),
         // NULL is PostgreSQL's answer for an oid that is no such thing, and here none is.
         function("pg_stat_get_numscans", &[Oid], Int8, nothing),
         function("pg_get_triggerdef", &[Oid], Text, nothing),
         function("pg_get_triggerdef", &[Oid, Bool], Text, nothing),
-        function("pg_get_partkeydef", &[Oid], Text, nothing),
-        function("pg_get_partition_constraintdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef_columns", &[Oid], Text, nothing),
         function("pg_get_serial_sequence", &[Text, Text], Text, |snapshot, args| {

@@ -9,6 +9,7 @@ mod definitions;
 mod indexes;
 mod names;
 mod object_names;
+mod partitions;
 mod privileges;
 mod relations;
 mod roles;
@@ -27,6 +28,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     definitions::MODULE,
     indexes::MODULE,
     object_names::MODULE,
+    partitions::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,

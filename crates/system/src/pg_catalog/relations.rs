@@ -8,6 +8,7 @@ use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
 use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
+use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::types::Traits;
 use crate::listing::{as_users_view, is_table};
 use crate::pg_catalog::{expression, view_definition};
@@ -59,7 +60,8 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relowner: Oid = snapshot.owner(relation.id()),
         relam: Oid = match relation {
             _ if index.is_some() => INDEX_ACCESS_METHOD,
-            Relation::Table(_) => TABLE_ACCESS_METHOD,
+            _ if is_partitioned(snapshot, relation) => NO_OID,
+            Relation::Table(_) | Relation::Partition(_) => TABLE_ACCESS_METHOD,
             Relation::View(_) => NO_OID,
         },
         relfilenode: Oid = NO_OID,
@@ -76,27 +78,33 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = if index.is_some() { 'i' } else if is_table(relation) { 'r' } else { 'v' },
+        relkind: InternalChar = match index {
+            Some(_) => 'i',
+            None if is_partitioned(snapshot, relation) => 'p',
+            None if is_table(relation) => 'r',
+            None => 'v',
+        },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
             (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
+            (Relation::Partition(partition), None) => partition.columns.last().map_or(0, |last| last.number.0.into()),
             (Relation::View(view), None) => view.columns.len(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
         relhasrules: Bool = !is_table(relation),
         relhastriggers: Bool = false,
-        relhassubclass: Bool = false,
+        relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = true,
-        relreplident: InternalChar = if relation.as_table().is_some() && index.is_none() { 'd' } else { 'n' },
-        relispartition: Bool = false,
+        relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
+        relispartition: Bool = relation.as_partition().is_some(),
         relrewrite: Oid = NO_OID,
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
         relacl: ACL = snapshot.acl(relation.id()).filter(|_| index.is_none()),
         reloptions: TEXT_ARRAY = NULL,
-        relpartbound: NodeTree = NULL,
+        relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );
 
@@ -106,7 +114,8 @@ fn modifier(column: &TableColumn) -> i32 {
 
 /// A relation's columns, with a placeholder for each that was dropped, which has no type.
 fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, TableColumn>)> {
-    let count = relation.as_table().map_or(relation.columns().len() as u16, |table| table.next_column.0 - 1);
+    let last = relation.columns().last().map_or(0, |column| column.number.0);
+    let count = relation.as_table().map_or(last, |table| table.next_column.0 - 1);
     let mut live = relation.columns().iter().peekable();
     (1..=count).map(ColumnNumber).map(move |number| {
         let dropped = || TableColumn {
@@ -164,8 +173,8 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attidentity: InternalChar = "",
         attgenerated: InternalChar = "",
         attisdropped: Bool = is_dropped(column),
-        attislocal: Bool = true,
-        attinhcount: Int4 = 0,
+        attislocal: Bool = relation.as_partition().is_none(),
+        attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
         attcollation: Oid = Traits::of(column.ty).collation,
         attacl: ACL = NULL,
         attoptions: TEXT_ARRAY = NULL,
@@ -325,8 +334,8 @@ const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(121
 
 /// As in Greenplum 6 and 7.
 const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_policy(7142), |snapshot|
-    for table in snapshot.catalog.tables() => {
-        localoid: Oid = table.id,
+    for (id, table) in snapshot.catalog.relations().filter_map(|it| Some((it.id(), snapshot.catalog.root_table(it.id())?))) => {
+        localoid: Oid = *id,
         policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
         numsegments: Int4 = table.segments,
         distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),

@@ -30,3 +30,8 @@ COMMENT ON SCHEMA billing IS 'Money';
 COMMENT ON SCHEMA public IS 'Freight';
 COMMENT ON ROLE ana IS 'Finance';
 INSERT INTO shipment (id, kg, sent, due, legs) VALUES (1, 250, '2025-03-01 12:00+00', '2025-03-04', 2), (2, NULL, NULL, NULL, NULL);
+CREATE TABLE scan (id int NOT NULL, day date, hub text) PARTITION BY RANGE (day);
+CREATE TABLE scan_jan PARTITION OF scan FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
+CREATE TABLE scan_feb PARTITION OF scan FOR VALUES FROM ('2024-02-01') TO ('2024-03-01') PARTITION BY LIST (hub);
+CREATE TABLE scan_feb_oslo PARTITION OF scan_feb FOR VALUES IN ('oslo', 'bergen');
+CREATE TABLE scan_rest PARTITION OF scan DEFAULT;

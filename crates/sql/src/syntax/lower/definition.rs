@@ -54,7 +54,6 @@ impl Lowering<'_> {
     }
 
     pub(super) fn create_table(&mut self, create: &raw::CreateStmt) -> Result<Command> {
-        refuse(create.partbound.is_some() || create.partspec.is_some(), "a partitioned table")?;
         refuse(!create.inh_relations.is_empty(), "CREATE TABLE ... INHERITS")?;
         refuse(create.of_typename.is_some(), "CREATE TABLE ... OF")?;
         check_storage(&create.access_method, &create.tablespacename)?;
@@ -126,7 +125,7 @@ impl Lowering<'_> {
     }
 
     /// Refuses any other kind of constraint.
-    fn check(&mut self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
+    pub(super) fn check(&mut self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
         let unenforced = |name| Err(SqlError::unsupported(name).hint("Leave the constraint out."));
         match constraint.contype() {
             // No table inherits from another, and a new table has no rows to validate.

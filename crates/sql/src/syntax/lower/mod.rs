@@ -7,6 +7,7 @@
 mod definition;
 mod expression;
 mod grants;
+mod partitions;
 mod query;
 mod roles;
 mod session;
@@ -60,7 +61,7 @@ impl Lowering<'_> {
     fn command(&mut self, node: &Node) -> Result<Command> {
         let command = self.command_node(node)?;
         self.check_no_ties_were_lost()?;
-        Ok(command)
+        Ok(self.partitioned(command))
     }
 
     fn command_node(&mut self, node: &Node) -> Result<Command> {
@@ -91,14 +92,16 @@ impl Lowering<'_> {
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
             // There are no sequences to restart, and no foreign keys to follow.
-            Kind::TruncateStmt(truncate) => relation_names(&truncate.relations).map(Command::Truncate),
+            Kind::TruncateStmt(truncate) => partitions::truncated_tables(truncate).map(Command::Truncate),
             Kind::CommentStmt(comment) => self.comment(comment),
 
+            Kind::CreateStmt(create) if let Some(bounds) = &create.partbound => self.create_partition(create, bounds),
             Kind::CreateStmt(create) => self.create_table(create),
             Kind::CreateTableAsStmt(create) => self.create_table_as(create),
             Kind::ViewStmt(view) => self.create_view(view),
             Kind::IndexStmt(index) => definition::create_index(index),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
+            Kind::AlterTableStmt(alter) if let Some(command) = self.attach_or_detach(alter)? => Ok(command),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
             Kind::RenameStmt(rename) => self.rename(rename),
             Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
@@ -204,7 +207,7 @@ fn builtin_name(parts: &[Node]) -> Result<String> {
     })
 }
 
-/// No table inherits from another, so ONLY and `*` mean nothing.
+/// Without ONLY, which the callers that read or remove rows take separately.
 fn relation_name(relation: &raw::RangeVar) -> Name {
     [&relation.catalogname, &relation.schemaname, &relation.relname]
         .into_iter()

@@ -49,6 +49,7 @@ impl Lowering<'_> {
         Ok(Command::Write(Box::new(Write {
             with: self.with(with)?,
             table: relation_name(table),
+            only: !table.inh,
             alias: alias(&table.alias)?,
             action,
             assigned_field: targets.iter().find_map(assigned_field),

@@ -1,0 +1,28 @@
+//! Runs DDL that must look at rows, or move some.
+
+use dispatch::{Delivery, ReadView};
+use model::Result;
+use sql::Reorganize;
+
+use super::Session;
+use super::statements::Outcome;
+
+impl Session {
+    pub(super) async fn reorganize(&mut self, statement: Reorganize, mut view: ReadView) -> Result<Outcome> {
+        let Reorganize { tag, changes, violations, moves } = statement;
+        // The snapshot of REPEATABLE READ may lack rows, which would then go unchecked or be left behind.
+        if !view.is_fresh {
+            view.snapshot = view.leader.snapshot().await?;
+        }
+        self.change_catalog(&view, changes)?;
+        for (query, error) in violations {
+            if self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_row_count().await? > 0 {
+                return Err(error);
+            }
+        }
+        if let Some(write) = moves {
+            self.write(write, view).await?;
+        }
+        Ok(Outcome::Done(tag.to_owned()))
+    }
+}

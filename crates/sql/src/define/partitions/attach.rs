@@ -1,0 +1,245 @@
+//! ATTACH, DETACH and EXCHANGE, in which a storage passes between a table and a partition.
+//!
+//! A file knows its columns by number, and its segment by the hash of a key. So a table's storages are taken as they are
+//! only if it numbers its columns and distributes its rows as the partitioned table does. Otherwise its rows are copied.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use model::catalog::{
+    Branch, CatalogChange, CheckConstraint, Distribution, Index, NamedPartition, Part, Partition, Partitioning,
+    QualifiedName, Relation, Subject, Table, changed_meanwhile,
+};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
+
+use super::create::check_same_lifetime;
+use super::{Edit, Parent, wrong_object};
+use crate::binder::Binder;
+use crate::partition_command::WrittenBounds;
+use crate::refusal::refuse;
+
+/// A table that is to become a partition.
+struct Incoming {
+    table: Arc<Table>,
+    /// For each of its columns, the number that the partitioned table has for it.
+    numbers: HashMap<ColumnNumber, ColumnNumber>,
+    must_be_copied: bool,
+}
+
+impl Incoming {
+    /// Its checks that the partitioned table does not have.
+    fn own_checks(&self, root: &Table) -> Vec<CheckConstraint> {
+        let renumbered = |check: &CheckConstraint| CheckConstraint {
+            condition: check.condition.renumbered(|number| self.numbers[&number]),
+            ..check.clone()
+        };
+        let is_own = |check: &CheckConstraint| root.checks.iter().all(|other| other.condition != check.condition);
+        self.table.checks.iter().map(renumbered).filter(is_own).collect()
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn attach_partition(
+        &mut self,
+        parent: &Parent,
+        name: &[String],
+        bounds: &WrittenBounds,
+        edit: &mut Edit,
+    ) -> Result<()> {
+        let bounds = self.bounds(bounds, &parent.key, parent.strategy)?;
+        let incoming = self.incoming(parent, name)?;
+        let table = &incoming.table;
+        self.make_room(parent, &table.name.name, &bounds, edit)?;
+
+        let own = &table.partitioning;
+        let storage = |binder: &Self, own| if incoming.must_be_copied { binder.fresh_storage() } else { own };
+        let renumbered = |key: &[ColumnNumber]| key.iter().map(|number| incoming.numbers[number]).collect();
+        let under = |parent: Option<ObjectId>| parent.or(Some(table.id));
+        if let Some(strategy) = own.strategy {
+            let top = Branch { id: table.id, parent: parent.branch, bounds, key: renumbered(&own.key), strategy };
+            let moved = |it: &Branch| Branch { parent: under(it.parent), key: renumbered(&it.key), ..it.clone() };
+            edit.change.branches.extend([top].into_iter().chain(own.branches.iter().map(moved)));
+            let moved = |it: &Partition| Partition {
+                parent: under(it.parent),
+                storage: storage(self, it.storage),
+                ..it.clone()
+            };
+            edit.change.partitions.extend(own.partitions.iter().map(moved));
+        } else {
+            edit.change.partitions.push(parent.leaf(table.id, bounds, storage(self, own.partitions[0].storage)));
+        }
+        let within = self.catalog.descendants(table.id);
+        let named = NamedPartition {
+            checks: incoming.own_checks(&parent.root),
+            ..parent.named(table.id, table.name.clone(), None)
+        };
+        self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
+        self.hand_partitions_to(parent.root.id, &within, |number| incoming.numbers[&number])?;
+        self.take_in(&incoming, table.id, edit)
+    }
+
+    pub(super) fn detach_partition(&mut self, parent: &Parent, name: &[String], edit: &mut Edit) -> Result<()> {
+        let detached = self.table(name)?;
+        if parent.root.partitioning.member(detached.id).is_none_or(|member| member.parent != parent.branch) {
+            let (own, of) = (&detached.name.name, &parent.name.name);
+            let message = format!("relation \"{own}\" is not a partition of relation \"{of}\"");
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+        }
+        let id = detached.id;
+        let within = self.catalog.descendants(id);
+        let table = self.standing_alone(id, id, &detached.name)?;
+        self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(Arc::new(table)))?;
+        self.hand_partitions_to(id, &within, |number| number)?;
+        edit.change.removed.push(id);
+        Ok(())
+    }
+
+    /// The two keep their names, ids and grants, and trade their rows and checks.
+    pub(super) fn exchange_partition(
+        &mut self,
+        parent: &Parent,
+        id: ObjectId,
+        name: &[String],
+        edit: &mut Edit,
+    ) -> Result<()> {
+        let incoming = self.incoming(parent, name)?;
+        let table = &incoming.table;
+        let all = &parent.root.partitioning;
+        refuse(all.branch(id).is_some() || table.partitioning.is_declared(), "exchanging what has subpartitions")?;
+        let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
+        let outgoing = self.standing_alone(id, table.id, &table.name)?;
+        self.replace(Relation::Table(table.clone()), Relation::Table(Arc::new(outgoing)))?;
+        let old = self.named_partition(id)?;
+        let new = NamedPartition { checks: incoming.own_checks(&parent.root), ..NamedPartition::clone(&old) };
+        self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))?;
+        let storage =
+            if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
+        edit.change.removed.push(id);
+        edit.change.partitions.push(parent.leaf(id, bounds, storage));
+        self.take_in(&incoming, id, edit)
+    }
+
+    /// Applies the edit, and sees to the rows that are now those of the partition `id`.
+    fn take_in(&mut self, incoming: &Incoming, id: ObjectId, edit: &mut Edit) -> Result<()> {
+        self.apply_edit(edit)?;
+        edit.violations.extend(self.rows_astray(&incoming.table, id)?);
+        if incoming.must_be_copied {
+            let name = &incoming.table.name.name;
+            let message =
+                format!("copying the rows of \"{name}\", whose columns or distribution are not its new table's");
+            self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
+            edit.moves = Some(self.copy_rows(&incoming.table, &self.partition_as_table(id)?)?);
+        }
+        Ok(())
+    }
+
+    fn incoming(&mut self, parent: &Parent, name: &[String]) -> Result<Incoming> {
+        let table = self.table(name)?;
+        let root = &parent.root;
+        self.require_owner(table.id)?;
+        if self.catalog.partition(table.id).is_some() {
+            return Err(wrong_object(format!("\"{}\" is already a partition", table.name.name)));
+        }
+        if table.id == root.id {
+            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, "circular inheritance not allowed"));
+        }
+        check_same_lifetime(parent, table.name.is_temporary())?;
+        let numbers = matching_columns(&table, root)?;
+        let is_renumbered = numbers.iter().any(|(own, new)| own != new);
+        if is_renumbered {
+            let has_views = self.catalog.dependents(table.id).next().is_some();
+            refuse(has_views, "making a partition of a table that has views, and its columns in another order,")?;
+            for column in &table.columns {
+                let subject = Subject::Object(table.id, Part::Column(column.number));
+                if self.catalog.comment(subject).is_some() {
+                    self.change(CatalogChange::Comment(subject, None))?;
+                }
+            }
+        }
+        let reads_alike = !is_renumbered
+            && table.next_column <= root.next_column
+            && table.columns.iter().zip(&root.columns).all(|(own, other)| own.missing == other.missing);
+        let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
+        let lies_alike = table.segments == root.segments && (table.distribution == root.distribution || is_anywhere);
+        let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
+        Ok(Incoming { must_be_copied: !reads_alike || !lies_alike || has_hidden_partitions, table, numbers })
+    }
+
+    /// A table with the rows, columns, checks and indexes that a partition has.
+    fn standing_alone(&mut self, partition: ObjectId, id: ObjectId, name: &QualifiedName) -> Result<Table> {
+        let mut table = Table { id, name: name.clone(), ..Table::clone(&*self.partition_as_table(partition)?) };
+        if let Some(storage) = table.partitioning.only_storage() {
+            table.partitioning = Partitioning::single(storage);
+        }
+        let holders = [partition].into_iter().chain(self.catalog.ancestors(partition));
+        table
+            .checks
+            .extend(holders.filter_map(|id| self.catalog.partition(id)).flat_map(|it| it.checks.iter().cloned()));
+        table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
+        let indexes = std::mem::take(&mut table.indexes);
+        for index in indexes {
+            let stem = &name.name[..name.name.floor_char_boundary(50)];
+            let is_free = |own: &String| {
+                !self.catalog.is_name_taken(&name.sibling(own)) && table.indexes.iter().all(|it| it.name != *own)
+            };
+            let own = (1..).map(|number| format!("{stem}_idx{number}")).find(is_free).expect("numbers do not run out");
+            table.indexes.push(Index { id: self.fresh_object(), name: own, ..index });
+        }
+        Ok(table)
+    }
+
+    fn hand_partitions_to(
+        &mut self,
+        table: ObjectId,
+        partitions: &[ObjectId],
+        number: impl Fn(ColumnNumber) -> ColumnNumber,
+    ) -> Result<()> {
+        for &id in partitions {
+            let old = self.named_partition(id)?;
+            let mut new = NamedPartition { table, ..NamedPartition::clone(&old) };
+            new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(&number));
+            // Whatever they are in is locked already.
+            let change =
+                CatalogChange::Replace { old: Relation::Partition(old), new: Relation::Partition(Arc::new(new)) };
+            self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
+            self.changes.push(change);
+        }
+        Ok(())
+    }
+}
+
+/// Pairs columns by their names.
+fn matching_columns(table: &Table, root: &Table) -> Result<HashMap<ColumnNumber, ColumnNumber>> {
+    let mismatch = |message: String| Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+    let (own_name, root_name) = (&table.name.name, &root.name.name);
+    if let Some(extra) = table.columns.iter().find(|own| root.columns.iter().all(|column| column.name != own.name)) {
+        return mismatch(format!(
+            "table \"{own_name}\" contains column \"{}\" not found in parent \"{root_name}\"",
+            extra.name
+        ));
+    }
+    let mut numbers = HashMap::new();
+    for column in &root.columns {
+        let name = &column.name;
+        let Some(own) = table.columns.iter().find(|own| own.name == *name) else {
+            return mismatch(format!("child table is missing column \"{name}\""));
+        };
+        if (own.ty, own.second_digits) != (column.ty, column.second_digits) {
+            return mismatch(format!("child table \"{own_name}\" has different type for column \"{name}\""));
+        }
+        if column.not_null && !own.not_null {
+            return mismatch(format!("column \"{name}\" in child table must be marked NOT NULL"));
+        }
+        // No NULL reaches a range, so NOT NULL on a key adds nothing to the bounds.
+        let is_range_key = root.partitioning.strategy == Some(model::catalog::Strategy::Range)
+            && root.partitioning.key.contains(&column.number);
+        let is_stricter = own.not_null && !column.not_null && !is_range_key;
+        let has_own_default = own.default.is_some() && own.default != column.default;
+        refuse(
+            is_stricter || has_own_default,
+            &format!("a partition with its own NOT NULL or default for \"{name}\""),
+        )?;
+        numbers.insert(own.number, column.number);
+    }
+    Ok(numbers)
+}

@@ -1,0 +1,102 @@
+//! The queries by which a change to partitions checks stored rows, or moves them.
+//!
+//! Each reads a table as it was before the statement. Segments know storages and not the catalog, so they still can.
+
+use std::sync::Arc;
+
+use expr::{Column, Expr};
+use model::catalog::{Bounds, Table, changed_meanwhile};
+use model::{ObjectId, Result, SqlError, SqlState};
+use plan::logical::{Logical, Query};
+use plan::partitions::{is_in_partition, is_within, negated};
+
+use super::Parent;
+use crate::binder::Binder;
+use crate::column_names::column_position;
+use crate::partitions::by_number;
+use crate::scalar::not;
+use crate::write::row_of;
+use crate::{Write, WriteVerb};
+
+impl Binder<'_> {
+    /// Scans `source`, and returns its columns in the order in which `like` has those names.
+    fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
+        let (scan, row) = self.scan(source, None);
+        let value =
+            |column: &model::catalog::TableColumn| Ok(row.fields[column_position(source, &column.name)?].column);
+        Ok((Logical::Scan(scan), like.columns.iter().map(value).collect::<Result<_>>()?))
+    }
+
+    /// Counts the rows of `source` for which a condition holds. It is given their columns in the order of `root`'s.
+    fn violation(
+        &self,
+        source: &Arc<Table>,
+        root: &Table,
+        message: String,
+        condition: impl FnOnce(&mut Binder, &[Column]) -> Result<Expr>,
+    ) -> Result<(Query, SqlError)> {
+        let mut binder = self.for_stored_text();
+        let (plan, values) = binder.scan_as(source, root)?;
+        let condition = condition(&mut binder, &values)?;
+        let plan = binder.filter(plan, condition)?;
+        let count = binder.count_rows(plan);
+        Ok((binder.finish(count)?, SqlError::new(SqlState::CHECK_VIOLATION, message)))
+    }
+
+    /// The rows of the default partition that a new sibling with these bounds should have.
+    pub(super) fn rows_left_in_default(
+        &self,
+        parent: &Parent,
+        default: ObjectId,
+        bounds: &Bounds,
+    ) -> Result<(Query, SqlError)> {
+        let default = self.partition_as_table(default)?;
+        let name = &default.name.name;
+        let message =
+            format!("updated partition constraint for default partition \"{name}\" would be violated by some row");
+        let (query, error) = self.violation(&default, &parent.root, message, |_, values| {
+            let key: Vec<_> =
+                parent.key.iter().map(|column| column.number).map(by_number(&parent.root, values)).collect();
+            is_within(bounds, &key)
+        })?;
+        Ok((query, error.hint("Use ALTER TABLE ... SPLIT DEFAULT PARTITION, which moves those rows.")))
+    }
+
+    /// The rows of `source` that the partition `id` may not hold, by its bounds or by a check that `source` lacked.
+    pub(super) fn rows_astray(&self, source: &Arc<Table>, id: ObjectId) -> Result<Vec<(Query, SqlError)>> {
+        let root = self.partitioned_root(id).ok_or_else(changed_meanwhile)?;
+        let name = &source.name.name;
+        let message = format!("partition constraint of relation \"{name}\" is violated by some row");
+        let mut violations = vec![self.violation(source, &root, message, |_, values| {
+            is_in_partition(&root.partitioning, id, &by_number(&root, values)).map(negated)
+        })?];
+        let is_numbered_alike = source
+            .columns
+            .iter()
+            .map(|it| (it.number, &it.name))
+            .eq(root.columns.iter().map(|it| (it.number, &it.name)));
+        for holder in self.catalog.ancestors(id).into_iter().filter_map(|id| self.catalog.get(id)) {
+            for check in holder.checks() {
+                if is_numbered_alike && source.checks.iter().any(|own| own.condition == check.condition) {
+                    continue;
+                }
+                let message =
+                    format!("check constraint \"{}\" of relation \"{name}\" is violated by some row", check.name);
+                violations.push(self.violation(source, &root, message, |binder, values| {
+                    binder.check_condition(&root, &check.condition, row_of(&root, values)).map(not)
+                })?);
+            }
+        }
+        Ok(violations)
+    }
+
+    pub(super) fn copy_rows(&self, source: &Arc<Table>, target: &Arc<Table>) -> Result<Write> {
+        let mut binder = self.for_stored_text();
+        let (plan, values) = binder.scan_as(source, target)?;
+        let (plan, _) =
+            binder.store_with_defaults(plan, target, values.into_iter().map(Expr::from).enumerate().collect())?;
+        let count = binder.count_rows(plan);
+        let query = binder.finish(count)?;
+        Ok(Write { verb: WriteVerb::Insert, table: target.clone(), changes: Vec::new(), query, returning: false })
+    }
+}

@@ -1,0 +1,112 @@
+//! What partitions add to a write: which of them it locks, and what it must check.
+
+use std::sync::Arc;
+
+use expr::{Column, Expr};
+use model::catalog::{Partitioning, Table};
+use model::{ColumnNumber, LockMode, Result, Rule, SqlError, SqlState};
+use plan::logical::{Check, JoinKind, Logical, ScanColumn};
+use plan::partitions::{is_in_partition, negated, prune};
+
+use crate::binder::Binder;
+use crate::scalar::not;
+use crate::write::row_of;
+
+/// A statement that would lock more partitions than this locks their table instead.
+const MOST_LOCKED_PARTITIONS: usize = 100;
+
+/// The table as ONLY sees it. A partitioned table has no rows of its own.
+pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
+    if !table.partitioning.is_declared() {
+        return table.clone();
+    }
+    let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
+    Arc::new(Table { partitioning, ..Table::clone(table) })
+}
+
+/// A write's target, with only the partitions that its plan can change. The others are not locked, and may be dropped
+/// before it commits.
+pub(crate) fn written_table(plan: &Logical, target: Arc<Table>) -> Arc<Table> {
+    let mut written = Vec::new();
+    plan.visit(&mut |node| {
+        if let Logical::Insert { table, .. } | Logical::Delete { table, .. } = node {
+            written.extend((table.id == target.id).then(|| table.clone()));
+        }
+    });
+    written.into_iter().max_by_key(|table| table.storages().len()).unwrap_or(target)
+}
+
+/// Finds the value of each of a table's columns in a row of them all.
+pub(crate) fn by_number<'a>(table: &'a Table, values: &'a [Column]) -> impl Fn(ColumnNumber) -> Column + 'a {
+    |number| values[table.columns.iter().position(|column| column.number == number).expect("keys are never dropped")]
+}
+
+impl Binder<'_> {
+    /// Takes the plan that finds the rows of an UPDATE or DELETE. Prunes the scan that makes `row_id`, locks what is left
+    /// of its table, and returns that.
+    pub fn lock_searched_partitions(&mut self, plan: &mut Logical, table: &Arc<Table>, row_id: Column) -> Arc<Table> {
+        let mut searched = table.clone();
+        let context = self.environment.context();
+        let mut conjuncts = Vec::new();
+        let mut node = plan;
+        while !table.partitioning.key.is_empty() && !self.is_describing() {
+            node = match node {
+                Logical::Filter { input, predicate } => {
+                    conjuncts.push(expr::simplify(predicate.clone(), context));
+                    input
+                }
+                Logical::Join { kind: JoinKind::Inner | JoinKind::Single | JoinKind::Mark { .. }, left, .. } => left,
+                Logical::Project { input, .. } => input,
+                Logical::Scan(scan) if scan.columns.contains(&(row_id, ScanColumn::RowId)) => {
+                    let pruned = prune(scan, &conjuncts).filter(|_| context.rules.try_fire(Rule::PartitionPruning));
+                    if let Some(partitioning) = pruned {
+                        searched = Arc::new(Table { partitioning, ..Table::clone(table) });
+                        scan.table = searched.clone();
+                    }
+                    break;
+                }
+                _ => break,
+            };
+        }
+        let partitions = &searched.partitioning.partitions;
+        let is_few = !Arc::ptr_eq(&searched, table) && partitions.len() <= MOST_LOCKED_PARTITIONS;
+        match partitions.iter().map(|partition| partition.id).collect::<Option<Vec<_>>>().filter(|_| is_few) {
+            Some(ids) => ids.into_iter().for_each(|id| self.lock(id, LockMode::Modify)),
+            None => self.lock(table.id, LockMode::Modify),
+        }
+        searched
+    }
+
+    /// The checks of a row that is written to a partition by its name, and those that single partitions have.
+    pub fn partition_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+        let Some(root) = self.catalog.root_table(table.id).filter(|root| root.partitioning.is_declared()).cloned()
+        else {
+            return Ok(Vec::new());
+        };
+        let is_in = |id| is_in_partition(&root.partitioning, id, &by_number(table, values));
+        let violation = |relation: &str, constraint: String| {
+            SqlError::new(
+                SqlState::CHECK_VIOLATION,
+                format!("new row for relation \"{relation}\" violates {constraint}"),
+            )
+        };
+        let mut checks = Vec::new();
+        if table.id != root.id {
+            let error = violation(&table.name.name, "partition constraint".to_owned());
+            checks.push(Check { violated: negated(is_in(table.id)?), error });
+        }
+        let within = table.partitioning.members().filter_map(|member| member.id).filter(|id| *id != table.id);
+        let related = self.catalog.ancestors(table.id).into_iter().chain([table.id]).chain(within);
+        let constrained = related.filter_map(|id| self.catalog.partition(id)).filter(|it| !it.checks.is_empty());
+        for partition in constrained.cloned().collect::<Vec<_>>() {
+            for check in &partition.checks {
+                let fails = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+                let violated =
+                    Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };
+                let error = violation(&partition.name.name, format!("check constraint \"{}\"", check.name));
+                checks.push(Check { violated, error });
+            }
+        }
+        Ok(checks)
+    }
+}
