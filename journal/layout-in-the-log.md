@@ -19,7 +19,7 @@ One structure, `PartitionIndex`, both refuses overlapping bounds when the catalo
 - **A row id** is a position in the partitions' files laid end to end. Giving the partition bits of its own would have
   capped both partitions and files. The price is that pruning must keep the positions of the files that it skips.
 - **An insert keeps at most four files open**, and admission reserves for that many. It holds the cap, but rows that
-  arrive mixed over more partitions make small files for compaction to merge. Sorting such a load first is still to do.
+  arrive mixed over more partitions make small files for compaction to merge. Such a load is [now sorted first](partitions.md).
   Routing also makes a `Value` of each key, which a table without a key never pays for.
 - **Compaction** works on one partition at a time, so it never mixes their rows. **Statistics** and sizes are of the whole
   table, and a commit record names all the storages of a table that it wrote.

@@ -12,6 +12,10 @@ const SALES: &str = "
      DEFAULT PARTITION other);
     INSERT INTO sales SELECT n, date '2024-01-01' + n % 200, n FROM generate_series(0, 1999) n";
 
+async fn state_of(session: &Session, statement: &str) -> String {
+    session.error(statement).await[..5].to_owned()
+}
+
 async fn with_sales() -> (Cluster, Session) {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
     let session = cluster.connect().await;
@@ -38,11 +42,11 @@ async fn greenplums_clauses_add_split_exchange_rename_truncate_and_drop_partitio
     insta::assert_snapshot!("as_created", layout(&session, "sales").await);
 
     assert_eq!(
-        session.error("ALTER TABLE sales ADD PARTITION may START ('2024-05-01') END ('2024-06-01')").await,
+        state_of(&session, "ALTER TABLE sales ADD PARTITION may START ('2024-05-01') END ('2024-06-01')").await,
         "23514"
     );
-    assert_eq!(session.error("ALTER TABLE sales DROP PARTITION FOR ('2020-01-01')").await, "42704");
-    assert_eq!(session.error("ALTER TABLE sales SPLIT PARTITION april AT ('2024-06-01')").await, "42P17");
+    assert_eq!(state_of(&session, "ALTER TABLE sales DROP PARTITION FOR ('2020-01-01')").await, "42704");
+    assert_eq!(state_of(&session, "ALTER TABLE sales SPLIT PARTITION april AT ('2024-06-01')").await, "42P17");
     session
         .run(
             "ALTER TABLE sales SPLIT DEFAULT PARTITION START ('2024-05-01') INCLUSIVE END ('2024-06-01') EXCLUSIVE
@@ -58,7 +62,7 @@ async fn greenplums_clauses_add_split_exchange_rename_truncate_and_drop_partitio
         )
         .await;
     let exchange = "ALTER TABLE sales EXCHANGE PARTITION FOR (date '2024-03-01') WITH TABLE staging WITHOUT VALIDATION";
-    assert_eq!(session.error(exchange).await, "23514");
+    assert_eq!(state_of(&session, exchange).await, "23514");
     session.run(&format!("DELETE FROM staging WHERE id = 2; {exchange}; ALTER TABLE sales RENAME TO sold")).await;
     assert_eq!(session.rows("SELECT count(*), min(day), max(day) FROM staging").await, ["310|2024-03-01|2024-03-31"]);
     let changed = layout(&session, "sold").await;
@@ -91,7 +95,7 @@ async fn a_template_divides_each_partition_that_is_added() {
         )
         .await;
     insta::assert_snapshot!("from_templates", layout(&session, "trips").await);
-    assert_eq!(session.error("INSERT INTO trips VALUES (1, 2023, 'us')").await, "23514");
+    assert_eq!(state_of(&session, "INSERT INTO trips VALUES (1, 2023, 'us')").await, "23514");
     assert_eq!(partitions_read(&session, "SELECT * FROM trips WHERE region = 'us'").await, "3");
 }
 
@@ -145,7 +149,7 @@ async fn writers_of_different_partitions_do_not_block_each_other() {
         "DROP TABLE sales_1_prt_2",
         "ALTER TABLE sales ADD note text",
     ] {
-        assert_eq!(second.error(blocked).await, "55P03", "{blocked}");
+        assert_eq!(state_of(&second, blocked).await, "55P03", "{blocked}");
     }
     second.run("DROP TABLE sales_1_prt_other").await;
     first.run("COMMIT").await;
@@ -160,7 +164,7 @@ async fn a_change_under_an_old_snapshot_checks_the_rows_that_came_since() {
     session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
     cluster.connect().await.run("INSERT INTO sales VALUES (1, '2030-01-01', 1)").await;
     assert_eq!(
-        session.error("ALTER TABLE sales ADD PARTITION far START ('2030-01-01') END ('2031-01-01')").await,
+        state_of(&session, "ALTER TABLE sales ADD PARTITION far START ('2030-01-01') END ('2031-01-01')").await,
         "23514"
     );
     session.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;

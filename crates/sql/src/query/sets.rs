@@ -54,14 +54,14 @@ impl Binder<'_> {
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
             ("pg_partition_ancestors", [_]) => {
-                let ids = self.scalar_function("(partition ancestors)", args)?;
+                let ids = self.any_function("(partition ancestors)", args)?;
                 Ok(vec![self.elements(as_array_of(ids, &[Type::Reg(Registry::Class)])?)?.1])
             }
             ("pg_partition_tree", [table]) => {
                 let class = &[Type::Reg(Registry::Class)][..];
                 let set = |(position, types): (usize, &[Type])| {
                     let position = expr::number_literal(&position.to_string())?;
-                    let numbers = self.scalar_function("(partition tree)", vec![table.clone(), position])?;
+                    let numbers = self.any_function("(partition tree)", vec![table.clone(), position])?;
                     Ok(self.elements(as_array_of(numbers, types)?)?.1)
                 };
                 [class, class, &[Type::Int4, Type::Bool], &[Type::Int4]].into_iter().enumerate().map(set).collect()

@@ -114,6 +114,11 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
+        self.any_function(name, args)
+    }
+
+    /// Also finds the functions that statements cannot name.
+    pub fn any_function(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => expr::call(name, args),
