@@ -86,6 +86,7 @@ impl Type {
     pub const INT4_ARRAY: Type = Type::Array(Element::plain(23));
     pub const TEXT_ARRAY: Type = Type::Array(Element::plain(25));
     pub const OID_ARRAY: Type = Type::Array(Element::plain(26));
+    pub const CLASS_ARRAY: Type = Type::Array(Element::plain(2205));
     pub const ACL: Type = Type::Array(Element::plain(1033));
 
     /// The type of arrays of this, if there is one.

@@ -4,7 +4,7 @@
 //! longest has ended. That is one series of places, 1, 2, 3 and so on, from which each set's value follows.
 
 use expr::{Coercion, Column, CompareOp, Expr};
-use model::{Registry, Result, SqlError, SqlState, Type, Value};
+use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 use plan::logical::{Logical, Series};
 
@@ -54,17 +54,19 @@ impl Binder<'_> {
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
             ("pg_partition_ancestors", [_]) => {
-                let ids = self.any_function("(partition ancestors)", args)?;
-                Ok(vec![self.elements(as_array_of(ids, &[Type::Reg(Registry::Class)])?)?.1])
+                Ok(vec![self.elements(self.any_function("(partition ancestors)", args)?)?.1])
             }
-            ("pg_partition_tree", [table]) => {
-                let class = &[Type::Reg(Registry::Class)][..];
-                let set = |(position, types): (usize, &[Type])| {
-                    let position = expr::number_literal(&position.to_string())?;
-                    let numbers = self.any_function("(partition tree)", vec![table.clone(), position])?;
-                    Ok(self.elements(as_array_of(numbers, types)?)?.1)
-                };
-                [class, class, &[Type::Int4, Type::Bool], &[Type::Int4]].into_iter().enumerate().map(set).collect()
+            ("pg_partition_tree", [_]) => {
+                let column = |name: &str| self.any_function(name, args.clone());
+                let is_leaf = expr::array_type(Type::Bool)?;
+                let is_leaf = expr::coerce(column("(partition is leaf)")?, is_leaf, Coercion::Explicit)?;
+                let columns = [
+                    column("(partition tree)")?,
+                    column("(partition parents)")?,
+                    is_leaf,
+                    column("(partition levels)")?,
+                ];
+                columns.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
             }
             ("pg_get_keywords", []) => {
                 let set = |(ty, values): (Type, Vec<Value>)| {
@@ -216,11 +218,4 @@ fn at_place(Series { column, start, stop, step, .. }: &Series, place: Column) ->
     let has_value = expr::compare(CompareOp::LtEq, place.into(), length.clone())?;
     let branches = vec![(has_value, expr::coerce(value, column.ty, Coercion::Assignment)?)];
     Ok((length, Expr::Case { branches, otherwise: Box::new(Expr::null(column.ty)) }))
-}
-
-/// Casts an array to an array of each of these types in turn.
-fn as_array_of(array: Expr, elements: &[Type]) -> Result<Expr> {
-    elements
-        .iter()
-        .try_fold(array, |array, element| expr::coerce(array, expr::array_type(*element)?, Coercion::Explicit))
 }

@@ -21,11 +21,25 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(root_of(snapshot, args.object(0)).map(|root| as_class(snapshot, root.id)).into_value())
         }),
         // The binder makes `pg_partition_ancestors` and `pg_partition_tree` of these.
-        function("(partition ancestors)", &[CLASS], Type::OID_ARRAY, |snapshot, args| {
+        function("(partition ancestors)", &[CLASS], Type::CLASS_ARRAY, |snapshot, args| {
             let own = root_of(snapshot, args.object(0)).map(|_| args.object(0));
-            Ok(array(Type::OID_ARRAY, own.into_iter().chain(snapshot.catalog.ancestors(args.object(0)))))
+            let all = own.into_iter().chain(snapshot.catalog.ancestors(args.object(0)));
+            Ok(array(Type::CLASS_ARRAY, all.map(|id| as_class(snapshot, id))))
         }),
-        function("(partition tree)", &[CLASS, Type::Int4], Type::OID_ARRAY, tree_column),
+        function("(partition tree)", &[CLASS], Type::CLASS_ARRAY, |snapshot, args| {
+            Ok(array(Type::CLASS_ARRAY, tree(snapshot, args).map(|id| as_class(snapshot, id))))
+        }),
+        function("(partition parents)", &[CLASS], Type::CLASS_ARRAY, |snapshot, args| {
+            let parent = |id| snapshot.catalog.ancestors(id).into_iter().next().map(|it| as_class(snapshot, it));
+            Ok(array(Type::CLASS_ARRAY, tree(snapshot, args).map(parent)))
+        }),
+        function("(partition is leaf)", &[CLASS], Type::INT4_ARRAY, |snapshot, args| {
+            Ok(array(Type::INT4_ARRAY, tree(snapshot, args).map(|id| i32::from(Keyed::of(snapshot, id).is_none()))))
+        }),
+        function("(partition levels)", &[CLASS], Type::INT4_ARRAY, |snapshot, args| {
+            let depth = |id| snapshot.catalog.ancestors(id).into_iter().count();
+            Ok(array(Type::INT4_ARRAY, tree(snapshot, args).map(|id| depth(id) - depth(args.object(0)))))
+        }),
     ],
 };
 
@@ -277,16 +291,8 @@ fn constraint_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
     Ok(joined(parts, " AND ").into_value())
 }
 
-/// One column of `pg_partition_tree`, by its position, as numbers.
-fn tree_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let top = args.object(0);
-    let Some(root) = root_of(snapshot, top) else { return Ok(array(Type::OID_ARRAY, [0; 0])) };
-    let all = &root.partitioning;
-    let value = |id: ObjectId| match args.int(1) {
-        0 => id.into_value(),
-        1 => all.member(id).map(|member| member.parent.unwrap_or(root.id)).into_value(),
-        2 => u32::from(Keyed::of(snapshot, id).is_none()).into_value(),
-        _ => (all.path(id).count() - all.path(top).count()).into_value(),
-    };
-    Ok(array(Type::OID_ARRAY, [top].into_iter().chain(snapshot.catalog.descendants(top)).map(value)))
+/// The rows of `pg_partition_tree`.
+fn tree(snapshot: &Snapshot, args: Args) -> impl Iterator<Item = ObjectId> {
+    let top = root_of(snapshot, args.object(0)).map(|_| args.object(0));
+    top.into_iter().chain(snapshot.catalog.descendants(args.object(0)))
 }
