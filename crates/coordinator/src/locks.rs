@@ -7,26 +7,33 @@
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
 //! the queue. Any other costs the newest waiter its transaction.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
-#[derive(Default)]
-pub struct HeldLocks(HashSet<(ObjectId, LockMode)>);
+#[derive(Clone, Default)]
+pub struct HeldLocks(pub(crate) BTreeMap<ObjectId, Vec<LockMode>>);
 
 impl HeldLocks {
     pub fn bytes(&self) -> usize {
-        self.0.capacity() * size_of::<(ObjectId, LockMode)>()
+        2 * self.0.len() * size_of::<(ObjectId, Vec<LockMode>)>()
+    }
+
+    pub fn add(&mut self, object: ObjectId, mode: LockMode) {
+        let modes = self.0.entry(object).or_default();
+        if !modes.contains(&mode) {
+            modes.push(mode);
+        }
     }
 
     /// The tables whose rows the holder may update or delete.
     pub(crate) fn modifiable(&self) -> impl Iterator<Item = ObjectId> {
         self.0
             .iter()
-            .filter(|(_, mode)| matches!(mode, LockMode::Modify | LockMode::Exclusive))
+            .filter(|(_, modes)| modes.contains(&LockMode::Modify) || modes.contains(&LockMode::Exclusive))
             .map(|(table, _)| *table)
     }
 }
@@ -48,9 +55,9 @@ impl LockManager {
         let table = self.table.lock();
         let with_modes = |&object: &ObjectId| {
             let modes = table.locks.get(&object).and_then(|lock| lock.holders.get(&txn));
-            modes.into_iter().flatten().map(move |mode| (object, *mode))
+            (object, modes.into_iter().flatten().copied().collect())
         };
-        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().flat_map(with_modes).collect())
+        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().map(with_modes).collect())
     }
 
     pub fn blocks_others(&self, txn: TxnId) -> bool {
@@ -70,7 +77,7 @@ impl LockManager {
             let mut is_kept = false;
             table.update(object, |lock| {
                 let mut modes = lock.holders.remove(&txn).unwrap_or_default();
-                modes.retain(|mode| kept.0.contains(&(object, *mode)));
+                modes.retain(|mode| kept.0.get(&object).is_some_and(|kept| kept.contains(mode)));
                 is_kept = !modes.is_empty();
                 lock.holders.extend(is_kept.then_some((txn, modes)));
                 lock.queue.retain(|waiter| waiter.txn != txn);
