@@ -15,15 +15,6 @@ use crate::write::row_of;
 /// A statement that would lock more partitions than this locks their table instead.
 const MOST_LOCKED_PARTITIONS: usize = 100;
 
-/// The table as ONLY sees it. A partitioned table has no rows of its own.
-pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
-    if !table.partitioning.is_declared() {
-        return table.clone();
-    }
-    let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
-    Arc::new(Table { partitioning, ..Table::clone(table) })
-}
-
 /// A write's target, with only the partitions that its plan can change. The others are not locked, and may be dropped
 /// before it commits.
 pub(crate) fn written_table(plan: &Logical, target: Arc<Table>) -> Arc<Table> {

@@ -29,6 +29,15 @@ pub(crate) fn wrong_kind(name: &QualifiedName, wanted: &str) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a {wanted}", name.name))
 }
 
+/// The table as ONLY sees it. A partitioned table has no rows of its own.
+pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
+    if !table.partitioning.is_declared() {
+        return table.clone();
+    }
+    let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
+    Arc::new(Table { partitioning, ..Table::clone(table) })
+}
+
 impl Binder<'_> {
     /// A name's schema, if it has one, and its last part.
     pub fn split_name(&self, name: &[String]) -> Result<(Option<String>, String)> {

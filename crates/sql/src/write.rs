@@ -14,9 +14,9 @@ use plan::logical::{Check, Logical, ScanColumn};
 
 use crate::binder::Binder;
 use crate::column_names::{column_position, column_positions};
-use crate::partitions::{without_partitions, written_table};
+use crate::partitions::written_table;
 use crate::query::Rows;
-use crate::relation::no_such_relation;
+use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source};
 use crate::syntax::{ast, syntax_error};

@@ -7,10 +7,9 @@ use imbl::OrdMap;
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
-use crate::catalog::partitions::{
-    Bounds, Branch, NamedPartition, Partition, Partitioning, RangeBound, Relations, Repartition, Strategy, Template,
-};
+use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,

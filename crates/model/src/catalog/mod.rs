@@ -10,6 +10,7 @@ mod access;
 mod comments;
 mod definition;
 mod format;
+mod named_partitions;
 mod numbering;
 mod partitions;
 mod roles;
@@ -20,17 +21,15 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
-pub use partitions::{
-    Bounds, Branch, Member, NamedPartition, Partition, PartitionIndex, Partitioning, RangeBound, Repartition, Strategy,
-    Template,
-};
+pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 
 use imbl::OrdMap;
 
+use self::named_partitions::Relations;
 use self::numbering::Newest;
-use self::partitions::Relations;
 use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";

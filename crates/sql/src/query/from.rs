@@ -7,7 +7,7 @@ use model::Result;
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
-use crate::partitions::without_partitions;
+use crate::relation::without_partitions;
 use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
 use crate::set_functions::{Set, column_names, returns_set};
 use crate::syntax::ast;

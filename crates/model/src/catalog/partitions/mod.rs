@@ -9,7 +9,6 @@
 
 mod bounds;
 mod index;
-mod named;
 
 use std::collections::HashSet;
 

@@ -83,7 +83,7 @@ impl Catalog {
     }
 
     /// The caller validates the table once it has made all of its changes.
-    pub(in crate::catalog) fn repartition(&mut self, change: &Repartition) -> Result<()> {
+    pub(super) fn repartition(&mut self, change: &Repartition) -> Result<()> {
         let Some(Relation::Table(table)) = self.relations.get_mut(&change.table) else {
             return Err(changed_meanwhile());
         };
@@ -99,7 +99,7 @@ impl Catalog {
 
 /// The catalog's relations by their ids. It is stored as the map alone.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(in crate::catalog) struct Relations(OrdMap<ObjectId, Relation>);
+pub(super) struct Relations(OrdMap<ObjectId, Relation>);
 
 impl Relations {
     /// Adds or replaces a relation, and sees to it that partitions share their table's columns.
