@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::catalog::{Partitioning, Table};
+use model::catalog::Table;
 use model::{ColumnNumber, LockMode, Result, Rule, SqlError, SqlState};
 use plan::logical::{Check, JoinKind, Logical, ScanColumn};
 use plan::partitions::{is_in_partition, negated, prune};

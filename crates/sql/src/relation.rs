@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
+use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 

@@ -122,7 +122,7 @@ impl Level {
     }
 }
 
-pub(in crate::catalog) fn require(holds: bool, problem: &str) -> Result<()> {
+pub(crate) fn require(holds: bool, problem: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, problem)) }
 }
 

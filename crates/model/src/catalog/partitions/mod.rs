@@ -15,8 +15,6 @@ use std::collections::HashSet;
 pub use self::bounds::{Bounds, RangeBound};
 pub use self::index::PartitionIndex;
 pub(super) use self::index::require;
-pub(super) use self::named::Relations;
-pub use self::named::{NamedPartition, Repartition};
 use crate::{ColumnNumber, ObjectId, StorageId};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -177,7 +175,7 @@ impl Partitioning {
     }
 
     /// Removes these members, and all that is in them.
-    fn remove(&mut self, ids: &[ObjectId]) {
+    pub(super) fn remove(&mut self, ids: &[ObjectId]) {
         let removed = self.with_branches_below(ids.iter().copied().collect());
         let is_removed = |id: Option<ObjectId>| id.is_some_and(|id| removed.contains(&id));
         self.branches.retain(|branch| !is_removed(Some(branch.id)));
