@@ -6,6 +6,7 @@ use std::sync::Arc;
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
 use model::{LockMode, SqlError, Type};
 
+use crate::partition_command::PartitionCommand;
 use crate::{Statement, ast};
 
 /// The dotted parts of a name.
@@ -58,6 +59,7 @@ pub(crate) enum Command {
         owner: RoleName,
     },
     CreateTable(CreateTable),
+    Partition(Box<PartitionCommand>),
     CreateView(CreateView),
     DropIndex {
         names: Vec<Name>,
@@ -94,7 +96,8 @@ pub(crate) enum Command {
         cascade: bool,
     },
     Truncate {
-        names: Vec<Name>,
+        /// Each with whether it was written with ONLY.
+        names: Vec<(Name, bool)>,
         restarts_identity: bool,
     },
     Role(RoleCommand),

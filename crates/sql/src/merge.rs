@@ -10,7 +10,7 @@ use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::branches::{Split, action_number, first_of};
+use crate::branches::{Branch, Split, action_number, first_of};
 use crate::scalar::is_null;
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, MergeAction, Preserved};
@@ -31,6 +31,11 @@ fn affected_twice() -> SqlError {
 }
 
 impl Joined<'_> {
+    fn found(&self, plan: Logical, branch: &Branch) -> Found {
+        let address = self.address.in_branch(branch);
+        Found { plan, table: self.table.clone(), address, if_repeated: Some(affected_twice()) }
+    }
+
     /// The clauses of one kind, with their numbers.
     fn clauses<'c, T>(&'c self, pick: impl Fn(&'c MergeAction) -> Option<T>) -> (Vec<usize>, Vec<T>) {
         self.clauses.iter().enumerate().filter_map(|(number, when)| Some((number, pick(&when.action)?))).unzip()
@@ -81,8 +86,7 @@ impl Binder<'_> {
         let (numbers, _) = joined.clauses(|action| (*action == MergeAction::Delete).then_some(()));
         if !numbers.is_empty() {
             let (plan, branch) = self.branch(split, &numbers);
-            let found = Found { plan, address: joined.address.in_branch(&branch), if_repeated: Some(affected_twice()) };
-            split.add(self.delete_rows(found, joined.table), Vec::new());
+            split.add(self.delete_rows(joined.found(plan, &branch)), Vec::new());
         }
     }
 
@@ -105,8 +109,7 @@ impl Binder<'_> {
                 branch.by_action(numbers.iter().copied().zip(assigned.iter_mut().map(value)).collect())
             });
         }
-        let found = Found { plan, address: joined.address.in_branch(&branch), if_repeated: Some(affected_twice()) };
-        split.add(self.replace_rows(found, joined.table, old, values)?.0, Vec::new());
+        split.add(self.replace_rows(joined.found(plan, &branch), joined.table, old, values)?.0, Vec::new());
         Ok(())
     }
 

@@ -204,7 +204,8 @@ impl Binder<'_> {
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }
-                let found = Found { plan, address: address.in_branch(&branch), if_repeated: Some(affected_twice()) };
+                let address = address.in_branch(&branch);
+                let found = Found { plan, table: table.clone(), address, if_repeated: Some(affected_twice()) };
                 self.replace_rows(found, table, branch.columns(&old), assigned)?
             } else {
                 self.store(plan, table, branch.columns(&values))?

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
-use model::{ObjectId, Type, Value};
+use model::{ObjectId, SqlError, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
 
@@ -23,6 +23,7 @@ pub enum Statement {
         changes: Vec<CatalogChange>,
     },
     Reshape(Reshape),
+    Reorganize(Box<Reorganize>),
     Explain {
         statement: Box<Statement>,
         analyze: bool,
@@ -92,6 +93,18 @@ impl Statement {
             _ => None,
         }
     }
+}
+
+/// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
+#[derive(Clone, Debug)]
+pub struct Reorganize {
+    pub tag: &'static str,
+    pub changes: Vec<CatalogChange>,
+    /// Each query counts rows that forbid the change, which then fails with this error.
+    pub violations: Vec<(Query, SqlError)>,
+    /// That the rows of a new partition keep its table's keys.
+    pub assertions: Vec<Assertion>,
+    pub moves: Option<Write>,
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@
 //! new distribution key needs nothing special. All rows reach a table through `checked_insert`, which enforces NOT
 //! NULL and CHECK. Keys are checked by the session once the rows are stored, for which each [`Target`] lists them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use expr::{Aggregate, Coercion, Column, Expr, SortKey};
@@ -18,7 +18,7 @@ use crate::binder::Binder;
 use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
 use crate::query::Rows;
-use crate::relation::no_such_relation;
+use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source, columns_of};
 use crate::set_functions::natural_order;
@@ -36,6 +36,8 @@ pub(crate) struct RowAddress {
 /// The rows that an UPDATE or DELETE has found.
 pub(crate) struct Found {
     pub plan: Logical,
+    /// The target, with only the partitions that were searched.
+    pub table: Arc<Table>,
     pub address: RowAddress,
     /// The error for a row that is found twice, if that is one.
     pub if_repeated: Option<SqlError>,
@@ -147,11 +149,12 @@ impl Binder<'_> {
 
     /// Outputs the RETURNING list, or else the number of rows.
     fn written_rows(&mut self, write: &ast::Write) -> Result<(Arc<Table>, Rows)> {
-        let ast::Write { with, table: name, alias, action, returning, assigned_field } = write;
+        let ast::Write { with, table: name, only, alias, action, returning, assigned_field } = write;
         self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
         let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
             Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
+            _ if *only => without_partitions(&self.table(name)?),
             _ => self.table(name)?,
         };
         if let Some((column, field)) = assigned_field {
@@ -161,8 +164,15 @@ impl Binder<'_> {
             );
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let is_insert = matches!(action, ast::WriteAction::Insert { .. });
-        self.lock(table.id, if is_insert { LockMode::Append } else { LockMode::Modify });
+        let mode = match action {
+            ast::WriteAction::Insert { .. } => LockMode::Append,
+            // The partitions whose rows change are locked once it is known which they are.
+            ast::WriteAction::Update { .. } | ast::WriteAction::Delete(_) if table.partitioning.is_declared() => {
+                LockMode::IntendModify
+            }
+            _ => LockMode::Modify,
+        };
+        self.lock(table.id, mode);
         self.require_rights_for(&table, action);
         let is_for_client = self.may_write_in_with;
         let rows = self.with_ctes(with.as_ref(), |binder| {
@@ -186,7 +196,7 @@ impl Binder<'_> {
                     }
                     ast::WriteAction::Delete(search) => {
                         let found = binder.find_rows(&table, alias, search)?;
-                        binder.delete_rows(found, &table)
+                        binder.delete_rows(found)
                     }
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
@@ -242,9 +252,13 @@ impl Binder<'_> {
         Ok(Statement::Write(Write { verb, table, changes, query, returning, targets }))
     }
 
-    /// Notes that the statement writes to a table.
+    /// Notes that the statement writes to a table. It may have only some of its partitions.
     pub fn target_of(&mut self, table: &Arc<Table>) -> &mut Target {
-        let position = self.targets.iter().position(|target| target.table.id == table.id).unwrap_or_else(|| {
+        let covers = |other: &Arc<Table>| {
+            let storages: HashSet<_> = other.storages().collect();
+            other.id == table.id && table.storages().all(|storage| storages.contains(&storage))
+        };
+        let position = self.targets.iter().position(|target| covers(&target.table)).unwrap_or_else(|| {
             self.targets.push(Target { table: table.clone(), keys: Vec::new(), arbiters: Vec::new() });
             self.targets.len() - 1
         });
@@ -380,7 +394,8 @@ impl Binder<'_> {
 
     fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
-        let checks = self.row_checks(table, &values)?;
+        let mut checks = self.row_checks(table, &values)?;
+        checks.extend(self.partition_checks(table, &values)?);
         let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
         Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
     }
@@ -424,15 +439,16 @@ impl Binder<'_> {
         let (scan, source, address) = self.scan_to_change(table, alias)?;
         self.level().sources.push(source);
         let plan = self.cross_join_items(Some(scan), &search.others)?;
-        let plan = self.where_clause(plan, search.condition.as_ref())?;
+        let mut plan = self.where_clause(plan, search.condition.as_ref())?;
         address.check_same_in_every_copy(table, &plan)?;
         self.require_select_if_target_is_read(table);
-        Ok(Found { plan, address, if_repeated: None })
+        let table = self.lock_searched_partitions(&mut plan, table, address.row_id);
+        Ok(Found { plan, table, address, if_repeated: None })
     }
 
-    pub fn delete_rows(&mut self, found: Found, table: &Arc<Table>) -> Logical {
-        let Found { plan, address: RowAddress { segment_id, row_id }, if_repeated } = found;
-        let table = self.target_of(table).table.clone();
+    pub fn delete_rows(&mut self, found: Found) -> Logical {
+        let Found { plan, table, address: RowAddress { segment_id, row_id }, if_repeated } = found;
+        self.target_of(&table);
         Logical::Delete { input: Box::new(plan), table, segment_id, row_id, if_repeated }
     }
 
@@ -460,9 +476,13 @@ impl Binder<'_> {
         mut values: Vec<Column>,
         assigned: BTreeMap<usize, Expr>,
     ) -> Result<(Logical, Source)> {
-        self.note_new_values(table, |number| {
-            assigned.keys().any(|position| table.columns[*position].number == *number)
-        });
+        let is_new = |number: &ColumnNumber| assigned.keys().any(|position| table.columns[*position].number == *number);
+        let may_move = table.partitioning.key_columns().iter().any(is_new);
+        if may_move {
+            self.lock(table.id, LockMode::Append);
+        }
+        let table = &if may_move { table.clone() } else { found.table.clone() };
+        self.note_new_values(table, is_new);
         let mut computed = Vec::new();
         for (position, value) in assigned {
             let column = &table.columns[position];
@@ -470,7 +490,7 @@ impl Binder<'_> {
             computed.push((values[position], value));
         }
         found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
-        let deleted = self.delete_rows(found, table);
+        let deleted = self.delete_rows(found);
         self.checked_insert(deleted.extend(computed), table, values)
     }
 

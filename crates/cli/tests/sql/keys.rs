@@ -135,6 +135,26 @@ async fn copy_numbers_its_rows_and_fails_whole_on_a_repeated_key() {
 }
 
 #[tokio::test]
+async fn writers_race_for_a_key_through_a_partition_and_through_its_table() {
+    let (_cluster, first, second) = two_sessions().await;
+    first.run("CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id) (START (0) END (20) EVERY (10))").await;
+    first.run("CREATE TABLE staging (LIKE p)").await;
+    for (id, own, other, then) in [
+        (1, "p", "p_1_prt_1", "COMMIT"),
+        (2, "p_1_prt_1", "p", "COMMIT"),
+        (3, "p", "p", "ALTER TABLE p DETACH PARTITION p_1_prt_1; COMMIT"),
+        (4, "p", "p", "ALTER TABLE p EXCHANGE PARTITION FOR (1) WITH TABLE staging; COMMIT"),
+        (5, "p", "p", "ALTER TABLE p SPLIT PARTITION FOR (1) AT (3) INTO (PARTITION a, PARTITION b); COMMIT"),
+    ] {
+        first.run(&format!("BEGIN; INSERT INTO {own} VALUES ({id})")).await;
+        second.run(&format!("INSERT INTO {other} VALUES ({id})")).await;
+        assert_fails(&first, then, "23505").await;
+        first.run("ROLLBACK").await;
+    }
+    assert_eq!(second.value("SELECT count(*) FROM p").await, "5");
+}
+
+#[tokio::test]
 async fn a_key_is_a_hint_unless_it_includes_the_distribution_key_which_it_may_choose() {
     let (_cluster, session, _) = two_sessions().await;
     let describe = async |table: &str| {

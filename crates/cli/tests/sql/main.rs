@@ -10,6 +10,7 @@ mod keys;
 mod memory;
 mod narrow;
 mod outside;
+mod partitions;
 mod probes;
 mod protocol;
 mod reclamation;

@@ -186,6 +186,7 @@ impl Run {
         };
         columnar::Scan::new(ScanRequest {
             files: tables.files_to_read(&plan.table)?,
+            partitions: tables.partition_ends(plan)?,
             plan,
             output: &node.column_ids(),
             segment,

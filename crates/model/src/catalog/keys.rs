@@ -6,7 +6,7 @@
 //! Invariant: no committed state of a table has two rows that are equal in an enforced key.
 
 use super::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
-use crate::{ColumnNumber, ObjectId};
+use crate::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 /// What makes an [`Index`] unique.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -124,6 +124,12 @@ impl Index {
         self.key.is_some_and(|key| key.kind == KeyKind::Primary)
     }
 
+    /// Whether rows that keep this key also keep another.
+    pub fn implies(&self, other: &Index) -> bool {
+        self.columns.iter().all(|column| other.columns.contains(column))
+            && (self.nulls_are_equal() || !other.nulls_are_equal())
+    }
+
     pub fn nulls_are_equal(&self) -> bool {
         self.key.is_some_and(|key| key.nulls_are_equal)
     }
@@ -149,6 +155,16 @@ impl Distribution {
 }
 
 impl Table {
+    /// Rows that are equal in a key lie in one partition, so a write to a partition need check no other.
+    pub(super) fn check_keys_include(&self, partition_key: &[ColumnNumber]) -> Result<()> {
+        let includes_it = |key: &Index| partition_key.iter().all(|column| key.columns.contains(column));
+        if self.partitioning.is_declared() && !self.keys().all(includes_it) {
+            let message = "unique constraint on partitioned table must include all partitioning columns";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        Ok(())
+    }
+
     /// Its unique indexes, whether or not they are enforced.
     pub fn keys(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| index.key.is_some())

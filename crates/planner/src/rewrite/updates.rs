@@ -14,7 +14,7 @@ pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
     root.visit(&mut |node| {
         note_scanned(node, &mut scanned);
         if let Logical::Delete { table, row_id, .. } = node {
-            last_deletes.insert(table.id, *row_id);
+            last_deletes.extend(table.storages().map(|storage| (storage, *row_id)));
         }
     });
     root.visit_mut(&mut |node| {
@@ -26,8 +26,8 @@ pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
             .zip(values.iter().copied())
             .partition(|(number, value)| scanned.get(&value.id) == Some(&(scan, Some(*number))));
         // A patch takes the place of a whole file, so no later part of the statement could delete from that file.
-        if deleted_from.id != table.id
-            || last_deletes[&table.id] != *row_id
+        if deleted_from != table
+            || table.storages().any(|storage| last_deletes[&storage] != *row_id)
             || changed.is_empty()
             || kept.is_empty()
             || changed.iter().any(|(number, _)| may_move_rows(table, *number))
@@ -69,7 +69,7 @@ fn note_scanned(node: &Logical, scanned: &mut HashMap<ColumnId, (ColumnId, Optio
 /// Whether a new value in this column may have to be stored elsewhere than the old. A replicated row is computed on one
 /// segment for all of them.
 fn may_move_rows(table: &Table, column: ColumnNumber) -> bool {
-    table.partitioning.key.contains(&column)
+    table.partitioning.key_columns().contains(&column)
         || match &table.distribution {
             Distribution::Hashed(key) => key.contains(&column),
             Distribution::Random => false,

@@ -236,6 +236,7 @@ impl Session {
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
             Statement::Reshape(reshape) => reshape.tag,
+            Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use dispatch::{Delivery, Fields, ReadView, UnconfirmedKeys};
-use model::catalog::{Distribution, Index, Privileges, Table, Timing};
+use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
 use monitor::TransactionStatus as Status;
 use plan::logical::Recent;
@@ -41,7 +41,8 @@ impl Session {
         }
         let had_fixed_snapshot = self.open_transaction().has_fixed_snapshot();
         let view = self.open_transaction().latest_view().await?;
-        let is_shared = view.snapshot.catalog().get(table.id).is_some() && !table.name.is_temporary();
+        let root = view.catalog.root_table(table.id).map_or(table.id, |root| root.id);
+        let is_shared = view.snapshot.catalog().get(root).is_some() && !table.name.is_temporary();
         let checked_at = (is_shared && !has_lock).then(|| view.snapshot.commit());
 
         let mut segments = written.statements.iter().flat_map(|(_, segments)| segments).copied();
@@ -62,11 +63,20 @@ impl Session {
         }
         drop(view);
         if checked_at.is_some() || has_deferred {
-            let unconfirmed = Arc::make_mut(&mut self.open_transaction().work).unconfirmed.entry(table.id).or_default();
+            let unconfirmed = Arc::make_mut(&mut self.open_transaction().work).unconfirmed.entry(root).or_default();
             unconfirmed.checked_at = unconfirmed.checked_at.or(checked_at);
             unconfirmed.rows += rows;
         }
         Ok(self.checks_incrementally())
+    }
+
+    /// Rows that pass to another table, as a partition's do when it is detached, would escape the check at COMMIT.
+    pub(super) async fn confirm_keys_before(&mut self, changes: &[CatalogChange]) -> Result<()> {
+        let moves_rows = |change: &CatalogChange| match change {
+            CatalogChange::Replace { old, new } => old.as_partition().is_some() || new.as_partition().is_some(),
+            _ => false,
+        };
+        if changes.iter().any(moves_rows) { Box::pin(self.confirm_keys()).await } else { Ok(()) }
     }
 
     /// The last step before COMMIT.

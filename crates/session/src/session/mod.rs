@@ -14,6 +14,7 @@ mod environment;
 mod execute;
 mod file_log;
 mod keys;
+mod reorganize;
 mod reshape;
 mod statements;
 

@@ -141,6 +141,7 @@ impl Session {
             }
             Statement::Write(write) => Ok(self.write(write, view).await?.0),
             Statement::Define { tag, changes } => {
+                self.confirm_keys_before(&changes).await?;
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
@@ -149,6 +150,7 @@ impl Session {
                 drop(view);
                 Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
             }
+            Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
             Statement::Explain { statement, analyze, costs, rules } => {
                 self.explain(*statement, analyze, costs, rules, view).await
             }
@@ -192,12 +194,12 @@ impl Session {
         done("CLUSTER")
     }
 
-    fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
+    pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
         let memory = self.bound_memory.clone();
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
         let mut dispatch = self.dispatch(query, view);
@@ -246,7 +248,7 @@ impl Session {
             dispatch.view.is_mirrored = true;
             round_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         }
-        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes };
+        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes, partitions: 0.into() };
         let written = if copy.origin == CopyOrigin::Client {
             self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
             load.read_client(client).await?

@@ -28,7 +28,7 @@ fn column_exists(table: &Table, name: &str) -> SqlError {
 /// The bounds of partitions are values of the key's type. An integer is the same value in a wider type.
 fn check_partition_key_keeps_its_values(table: &Table, old: &TableColumn, ty: Type) -> Result<()> {
     let is_widened = old.ty.is_integer() && ty.is_integer() && expr::is_lossless_cast(old.ty, ty);
-    if table.partitioning.key.contains(&old.number) && !is_widened {
+    if table.partitioning.key_columns().contains(&old.number) && !is_widened {
         let message = format!("cannot alter column \"{}\" because it is part of the partition key", old.name);
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
     }
@@ -84,13 +84,15 @@ impl Binder<'_> {
                 refuse(leaves && is_owned, "giving a column's sequence another owner or schema than its table's")?;
                 Relation::Sequence(Arc::new(sequence))
             }
+            Relation::Partition(partition) => self.alter_partition(partition, actions)?,
             Relation::View(view) => {
                 let mut view = View::clone(view);
                 actions.iter().try_for_each(|action| self.alter_relation(view.id, &mut view.name, action))?;
                 Relation::View(Arc::new(view))
             }
         };
-        self.replace(old, new)?;
+        self.replace(old.clone(), new.clone())?;
+        self.rename_partitions_after(new.id(), &old.name().name, &new.name().name)?;
         Ok(self.defined(tag))
     }
 
@@ -103,7 +105,7 @@ impl Binder<'_> {
     }
 
     /// What tables and views have in common.
-    fn alter_relation(&mut self, id: ObjectId, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
+    pub(super) fn alter_relation(&mut self, id: ObjectId, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
         match action {
             Alteration::Rename(new) if *new == name.name => {
                 return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{new}\" already exists")));
@@ -242,8 +244,11 @@ impl Binder<'_> {
     }
 
     fn views_reading(&self, table: &Table, column: ColumnNumber) -> Vec<Arc<View>> {
+        let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == table.id);
+        let reads_it =
+            |view: &View| view.query.relations().filter(is_of_table).any(|id| view.query.reads_column(id, column));
         let user = |dependent: &Relation| match dependent {
-            Relation::View(view) if view.query.reads_column(table.id, column) => Some(view.clone()),
+            Relation::View(view) if reads_it(view) => Some(view.clone()),
             _ => None,
         };
         self.catalog.dependents(table.id).filter_map(user).collect()
@@ -253,6 +258,7 @@ impl Binder<'_> {
         let position = column_position(table, name)?;
         let number = table.columns[position].number;
         refuse(table.columns.len() == 1, "a table without columns")?;
+        self.drop_column_of_partitions(table, name, number)?;
 
         let users = self.views_reading(table, number);
         if let (Some(view), false) = (users.first(), cascade) {

@@ -96,6 +96,12 @@ impl Binder<'_> {
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
         let named: HashSet<_> = pending.iter().copied().collect();
+        // A partition goes with whatever it is in.
+        let goes_with_another = |id: ObjectId| {
+            self.catalog.partition(id).is_some_and(|partition| named.contains(&partition.table))
+                || self.catalog.ancestors(id).iter().any(|ancestor| named.contains(ancestor))
+        };
+        pending.retain(|id| !goes_with_another(*id));
         let mut dropped = HashSet::new();
         while let Some(&id) = pending.last() {
             let dependent = self.catalog.dependents(id).find(|view| cascade || named.contains(&view.id())).cloned();
@@ -120,6 +126,7 @@ impl Binder<'_> {
                     pending.pop();
                     if let Some(relation) = self.catalog.get(id) {
                         pending.extend(relation.owned_sequences().iter().map(|owned| owned.sequence));
+                        dropped.extend(self.catalog.descendants(id));
                         self.change(CatalogChange::Drop(id))?;
                         dropped.insert(id);
                     }

@@ -28,6 +28,14 @@ impl Binder<'_> {
         let old = self.table(table)?;
         self.require_owner(old.id)?;
         let numbers = column_numbers(&old, columns)?;
+        if self.catalog.partition(old.id).is_some() {
+            crate::refusal::refuse(key.is_some(), "a unique index on a partition by itself")?;
+            self.notice(
+                SqlState::SUCCESSFUL_COMPLETION,
+                "a partition has the indexes of its table, skipping".to_owned(),
+            );
+            return Ok(self.defined("CREATE INDEX"));
+        }
         if key.is_none() && !version::allows(FormatVersion::V2) {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "indexes need cluster version 2, skipping".to_owned());
             return Ok(self.defined("CREATE INDEX"));

@@ -10,6 +10,7 @@ mod grants;
 mod index;
 mod keys;
 mod ownership;
+mod partitions;
 mod reject_log;
 mod reshape;
 mod roles;
@@ -56,6 +57,9 @@ impl Binder<'_> {
     }
 
     fn replace(&mut self, old: Relation, new: Relation) -> Result<()> {
+        if old.as_table().is_some() && self.catalog.partition(old.id()).is_some() {
+            return Err(SqlError::unsupported("altering a partition by itself").hint("Alter its table."));
+        }
         self.change(CatalogChange::Replace { old, new })
     }
 

@@ -73,7 +73,7 @@ impl Binder<'_> {
             for partition in &mut new.partitioning.partitions {
                 partition.storage = StorageId(self.environment.fresh_id());
             }
-            copy = Some(self.copy_rows(&old, &new, rows)?);
+            copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);
         }
         let new = Arc::new(new);
@@ -84,6 +84,7 @@ impl Binder<'_> {
         };
         let keys: Vec<_> = new.enforced_keys().filter(|key| !is_known(key)).map(|key| key.id).collect();
         self.replace(Relation::Table(old.clone()), Relation::Table(new.clone()))?;
+        self.rename_partitions_after(new.id, &old.name.name, &new.name.name)?;
         self.follow_with_sequences(&old, &new, cascade)?;
         if copy.is_none() && assertions.is_empty() && keys.is_empty() {
             return Ok(self.defined(tag));
@@ -102,7 +103,7 @@ impl Binder<'_> {
         }))
     }
 
-    fn copy_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
+    fn rewritten_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
         let (scan, source) = self.scan(old, None);
         let mut given = Vec::new();
         for (position, column) in new.columns.iter().enumerate() {

@@ -103,8 +103,9 @@ impl Binder<'_> {
                 let table = Table { is_unlogged, ..self.table_from_elements(name, elements)? };
                 let by_first_column =
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
-                let default = distribution_for_keys(&table).unwrap_or(by_first_column);
-                self.create(table, distribution, default)?;
+                let default =
+                    self.distribution_of_partitioned_model(elements)?.or_else(|| distribution_for_keys(&table));
+                self.create(table, distribution, default.unwrap_or(by_first_column))?;
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
@@ -198,10 +199,18 @@ impl Binder<'_> {
         let model = self.table_for("LIKE", model)?;
         self.require_on_rows(model.id, Privileges::SELECT);
         let mut numbers = HashMap::new();
+        // Its files will then be laid out as a partition's are, so that it can become one without being rewritten.
+        let is_staging = table.columns.is_empty() && self.partitioned_root(model.id).is_some();
         for column in &model.columns {
+            if is_staging {
+                table.next_column = column.number;
+            }
             self.add_column(table, &plain_column(column.name.clone(), column.ty, column.second_digits))?;
             let copy = table.columns.last_mut().expect("a column was added");
             copy.not_null = column.not_null;
+            if is_staging {
+                copy.missing = column.missing.clone();
+            }
             copy.default = column.default.clone().filter(|_| including.defaults);
             numbers.insert(column.number, copy.number);
             if let Some((sequence, identity)) = model.identity(column.number).filter(|_| including.identity) {
@@ -266,16 +275,23 @@ impl Binder<'_> {
         let Some(key) = key else { return };
         let bound = |power| vec![RangeBound::Value(Value::Int(4i128.pow(power)))];
         table.partitioning.key = vec![key.number];
-        table.partitioning.partitions.extend((0..ranges).map(|power| Partition {
-            bounds: Bounds::Range { from: bound(power), to: bound(power + 1) },
-            storage: StorageId(self.environment.fresh_id()),
+        table.partitioning.partitions.extend((0..ranges).map(|power| {
+            let bounds = Bounds::Range { from: bound(power), to: bound(power + 1) };
+            Partition::unnamed(bounds, StorageId(self.environment.fresh_id()))
         }));
     }
 
-    pub fn truncate(&mut self, names: &[Name], restarts_identity: bool) -> Result<Statement> {
-        for name in names {
+    pub fn truncate(&mut self, names: &[(Name, bool)], restarts_identity: bool) -> Result<Statement> {
+        for (name, only) in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
+            if *only && old.partitioning.is_declared() {
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
+            }
+            if self.catalog.partition(old.id).is_some() {
+                self.truncate_partition(old.id)?;
+                continue;
+            }
             for owned in old.sequences.iter().filter(|_| restarts_identity) {
                 self.require_owner(owned.sequence)?;
                 self.change_sequence(owned.sequence, &SequenceClauses { restart: Some(None), ..Default::default() })?;

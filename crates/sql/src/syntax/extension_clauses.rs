@@ -1,11 +1,13 @@
 //! What a statement's Greenplum clauses said, on its way from [`super::extensions`] to [`super::lower`].
 
 use crate::command::{DistributedBy, RejectClause};
+use crate::partition_command::PartitionBy;
 
 #[derive(Default)]
 pub(super) struct Extensions {
     pub distribution: Option<DistributedBy>,
     /// Present if ALTER TABLE sets the distribution or REORGANIZE.
     pub reorganize: Option<bool>,
+    pub partition_by: Option<PartitionBy>,
     pub rejects: Option<RejectClause>,
 }

@@ -59,7 +59,6 @@ impl Lowering<'_> {
     }
 
     pub(super) fn create_table(&mut self, create: &raw::CreateStmt) -> Result<Command> {
-        refuse(create.partbound.is_some() || create.partspec.is_some(), "a partitioned table")?;
         refuse(!create.inh_relations.is_empty(), "CREATE TABLE ... INHERITS")?;
         refuse(create.of_typename.is_some(), "CREATE TABLE ... OF")?;
         check_storage(&create.access_method, &create.tablespacename)?;

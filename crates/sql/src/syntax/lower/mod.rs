@@ -8,6 +8,7 @@ mod constraints;
 mod definition;
 mod expression;
 mod grants;
+mod partitions;
 mod query;
 mod roles;
 mod sequences;
@@ -62,7 +63,7 @@ impl Lowering<'_> {
     fn command(&mut self, node: &Node) -> Result<Command> {
         let command = self.command_node(node)?;
         self.check_no_ties_were_lost()?;
-        Ok(command)
+        Ok(self.partitioned(command))
     }
 
     fn command_node(&mut self, node: &Node) -> Result<Command> {
@@ -94,11 +95,12 @@ impl Lowering<'_> {
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
             // Foreign keys are only hints, so CASCADE has nothing to follow.
             Kind::TruncateStmt(truncate) => Ok(Command::Truncate {
-                names: relation_names(&truncate.relations)?,
+                names: partitions::truncated_tables(truncate)?,
                 restarts_identity: truncate.restart_seqs,
             }),
             Kind::CommentStmt(comment) => self.comment(comment),
 
+            Kind::CreateStmt(create) if let Some(bounds) = &create.partbound => self.create_partition(create, bounds),
             Kind::CreateStmt(create) => self.create_table(create),
             Kind::CreateTableAsStmt(create) => self.create_table_as(create),
             Kind::ViewStmt(view) => self.create_view(view),
@@ -106,6 +108,7 @@ impl Lowering<'_> {
             Kind::CreateSeqStmt(create) => sequences::create(create),
             Kind::AlterSeqStmt(alter) => sequences::alter(alter),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
+            Kind::AlterTableStmt(alter) if let Some(command) = self.attach_or_detach(alter)? => Ok(command),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
             Kind::RenameStmt(rename) => self.rename(rename),
             Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
@@ -211,7 +214,7 @@ fn builtin_name(parts: &[Node]) -> Result<String> {
     })
 }
 
-/// No table inherits from another, so ONLY and `*` mean nothing.
+/// Without ONLY, which the callers that read or remove rows take separately.
 fn relation_name(relation: &raw::RangeVar) -> Name {
     [&relation.catalogname, &relation.schemaname, &relation.relname]
         .into_iter()
