@@ -67,8 +67,6 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
-    /// The value of each column that USING makes by a cast, or from both sides of a full join.
-    pub merged_columns: HashMap<ColumnId, Expr>,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -107,7 +105,6 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
-            merged_columns: HashMap::new(),
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),

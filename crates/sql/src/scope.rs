@@ -4,7 +4,7 @@
 //! innermost level first. A column found further out makes the inner query correlated, and that needs no marking:
 //! its plan just uses a column that it does not make.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
 use model::{Result, SqlError, SqlState};
@@ -96,6 +96,8 @@ pub(crate) struct Level {
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
+    /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
+    pub merged_columns: HashMap<ColumnId, Expr>,
     pub aggregates: Vec<(Column, Aggregate)>,
     /// The arguments of ordered-set aggregates that precede WITHIN GROUP.
     pub direct_arguments: Vec<Expr>,

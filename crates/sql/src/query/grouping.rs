@@ -273,7 +273,7 @@ impl Binder<'_> {
             });
             key_targets.extend(target.map(|target| (target, shown.clone())));
             replacements.push((key.clone(), shown.clone()));
-            if let Some(definition) = key.as_column().and_then(|column| self.merged_columns.get(&column.id)) {
+            if let Some(definition) = key.as_column().and_then(|column| self.level().merged_columns.get(&column.id)) {
                 if let Expr::Cast { input, to, .. } = definition {
                     replacements.push((expr::coerce(Expr::clone(input), *to, Coercion::Explicit)?, shown.clone()));
                 }
@@ -351,7 +351,7 @@ impl Binder<'_> {
             expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..))));
             for id in expr.columns() {
                 if grouped.lost.contains(&id)
-                    && let Some(mut value) = self.merged_columns.get(&id).cloned()
+                    && let Some(mut value) = self.level().merged_columns.get(&id).cloned()
                 {
                     self.nested(|binder| binder.rewrite_over_groups(grouped, [&mut value]))?;
                     expr.replace(&mut |part| part.as_column().filter(|column| column.id == id).map(|_| value.clone()));

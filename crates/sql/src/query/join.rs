@@ -88,7 +88,7 @@ impl Binder<'_> {
             };
             let column = value.as_column().unwrap_or_else(|| {
                 let column = self.columns.add(name, ty);
-                self.merged_columns.insert(column.id, value.clone());
+                self.level().merged_columns.insert(column.id, value.clone());
                 computed.push((column, value));
                 column
             });

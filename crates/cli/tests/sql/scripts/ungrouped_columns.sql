@@ -18,3 +18,11 @@ SELECT upper(name), name = 'x', count(*) FROM named GROUP BY ROLLUP (name::text)
 SELECT sqrt(a), count(*) FROM named GROUP BY a::float8;
 SELECT to_char(day, 'YYYY') FROM named GROUP BY day::timestamptz;
 SELECT upper(name) FROM named GROUP BY name::varchar(1);
+
+-- Only the query that has the USING clause knows what its column is made of.
+CREATE TABLE wide (a bigint) DISTRIBUTED BY (a);
+INSERT INTO wide VALUES (1), (3);
+SELECT a, count(*) FROM wide RIGHT JOIN t USING (a) GROUP BY t.a;
+SELECT count(*), a FROM (SELECT a FROM wide RIGHT JOIN t USING (a)) s;
+SELECT a FROM (SELECT a, t.a AS own FROM wide RIGHT JOIN t USING (a)) s GROUP BY own;
+SELECT a, count(*) FROM (SELECT a FROM wide FULL JOIN t USING (a)) s GROUP BY a;
