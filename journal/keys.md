@@ -27,6 +27,12 @@ ON CONFLICT cannot be optimistic, since clients use it precisely so as not to fa
 
 Two mistakes were found by reading, before any test. A REPEATABLE READ transaction checks at the latest snapshot, where a compaction may have moved the rows that
 it deleted, so its deletes now follow the move. And a rewrite in the same transaction mixes the racer's rows with its own, so the rewrite checks those keys in full.
+A review found a third: an UPDATE does the same to the racer's row, so after any delete the second check starts from the transaction's own rows.
+
+## Partitions
+
+A key that lacks the partition key could have been a hint. But a write that names a partition sees a table of its own, in which that key would look enforced. So it is refused, as in PostgreSQL.
+All partitions share one key lock, and COMMIT checks again in the whole table. A partition may leave its table before then, so ATTACH, DETACH and EXCHANGE make that check first.
 
 ## MERGE
 

@@ -30,6 +30,8 @@ pub struct UnconfirmedKeys {
     pub checked_at: Option<CommitNumber>,
     /// How many rows the transaction has written to the table.
     pub rows: u64,
+    /// A later statement has deleted rows. It may have stored those of another transaction again as its own.
+    pub has_deleted_since: bool,
 }
 
 impl Work {

@@ -144,7 +144,7 @@ model::formats! {
         19 => Recursive { 0 => cte: CteId, 1 => columns: Vec<Column>, 2 => distinct: bool },
         20 => Motion(0 => motion: Motion),
         21 => OnlyOn(0 => segment_id: SegmentId),
-        22 => Delete { 0 => table: TableRef, 1 => row_id: Column, #[since(V2)] 155 => if_repeated: Option<SqlError> },
+        22 => Delete { 0 => table: TableRef, 1 => row_id: Column, #[since(V2)] 2 => if_repeated: Option<SqlError> },
         23 => Insert {
             0 => table: TableRef,
             1 => values: Vec<(ColumnNumber, Column)>,
@@ -161,7 +161,7 @@ model::formats! {
         2 => segments: u16,
         3 => is_replicated: bool,
         #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
-        #[since(V2)] 155 => since: Option<Since>,
+        #[since(V2)] 5 => since: Option<Since>,
     }
 
     struct Scan {

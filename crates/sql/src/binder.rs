@@ -287,12 +287,10 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Has the statement begin with no stronger a lock than this on an object.
-    pub fn weaken_lock(&mut self, object: ObjectId, strongest: LockMode) {
-        self.locks
-            .iter_mut()
-            .filter(|(locked, _)| *locked == object)
-            .for_each(|(_, mode)| *mode = strongest.min(*mode));
+    /// Has the statement begin by letting others add rows to a table that it would have locked exclusively.
+    pub fn admit_appenders(&mut self, table: ObjectId) {
+        let exclusive = self.locks.iter_mut().filter(|lock| **lock == (table, LockMode::Exclusive));
+        exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {

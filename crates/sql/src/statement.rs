@@ -123,6 +123,10 @@ pub struct Write {
 #[derive(Clone, Debug)]
 pub struct Target {
     pub table: Arc<Table>,
+    /// The table that it is a partition of, or else itself.
+    pub root: ObjectId,
+    /// The statement may delete or update its rows.
+    pub deletes: bool,
     /// The enforced keys that the new rows may break.
     pub keys: Vec<ObjectId>,
     /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.

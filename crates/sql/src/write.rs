@@ -259,7 +259,14 @@ impl Binder<'_> {
             other.id == table.id && table.storages().all(|storage| storages.contains(&storage))
         };
         let position = self.targets.iter().position(|target| covers(&target.table)).unwrap_or_else(|| {
-            self.targets.push(Target { table: table.clone(), keys: Vec::new(), arbiters: Vec::new() });
+            let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
+            self.targets.push(Target {
+                table: table.clone(),
+                root,
+                keys: Vec::new(),
+                arbiters: Vec::new(),
+                deletes: false,
+            });
             self.targets.len() - 1
         });
         &mut self.targets[position]
@@ -448,7 +455,7 @@ impl Binder<'_> {
 
     pub fn delete_rows(&mut self, found: Found) -> Logical {
         let Found { plan, table, address: RowAddress { segment_id, row_id }, if_repeated } = found;
-        self.target_of(&table);
+        self.target_of(&table).deletes = true;
         Logical::Delete { input: Box::new(plan), table, segment_id, row_id, if_repeated }
     }
 

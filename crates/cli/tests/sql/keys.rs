@@ -38,6 +38,12 @@ async fn of_two_writers_of_one_key_the_first_to_commit_wins_and_neither_waits() 
     second.run("INSERT INTO t VALUES (500, 2)").await;
     assert_fails(&first, "COMMIT", "23505").await;
 
+    // An UPDATE makes the other writer's row the transaction's own.
+    first.run("BEGIN; INSERT INTO t SELECT 4000 + i, 1 FROM generate_series(1, 120000) i").await;
+    second.run("INSERT INTO t VALUES (4001, 2)").await;
+    assert_fails(&first, "UPDATE t SET n = n + 1; COMMIT", "23505").await;
+    second.run("DELETE FROM t WHERE id = 4001").await;
+
     // A rewrite mixes the other writer's rows with the transaction's own.
     first.run("BEGIN; INSERT INTO t SELECT 3000 + i, 1 FROM generate_series(1, 120000) i").await;
     second.run("INSERT INTO t VALUES (3001, 2)").await;

@@ -24,7 +24,7 @@ use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
-    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 155 => Sequence }
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 3 => Sequence }
     newtype Grants(Vec<(RoleId, Privileges)>)
     struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
 
@@ -77,9 +77,9 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
-        #[since(V2)] 155 => foreign_keys: Vec<ForeignKey>,
-        #[since(V2)] 156 => sequences: Vec<OwnedSequence>,
-        #[since(V2)] 157 => has_default_distribution: bool,
+        #[since(V2)] 10 => foreign_keys: Vec<ForeignKey>,
+        #[since(V2)] 11 => sequences: Vec<OwnedSequence>,
+        #[since(V2)] 12 => has_default_distribution: bool,
     }
 
     struct Index {
@@ -159,7 +159,7 @@ crate::formats! {
         0 => id: ObjectId,
         1 => name: String,
         2 => condition: Definition,
-        #[since(V2)] 155 => is_unvalidated: bool,
+        #[since(V2)] 3 => is_unvalidated: bool,
     }
 
     enum Distribution {
@@ -209,7 +209,7 @@ crate::formats! {
         5 => defaults: OrdMap<DefaultScope, Grants>,
         6 => comments: OrdMap<Subject, Arc<str>>,
         7 => newest: Newest,
-        #[since(V2)] 155 => counters: OrdMap<Counter, Position>,
+        #[since(V2)] 8 => counters: OrdMap<Counter, Position>,
     }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }

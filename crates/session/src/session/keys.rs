@@ -28,7 +28,11 @@ impl Session {
     /// Call once a statement's writes are part of its transaction. It inserted about `rows` into this table. Returns
     /// whether [`Rule::IncrementalKeyCheck`] fired.
     pub(super) async fn check_keys(&mut self, target: &Target, written: &Written, rows: u64) -> Result<bool> {
-        let Target { table, keys, arbiters } = target;
+        let &Target { ref table, root, ref keys, ref arbiters, deletes } = target;
+        let work = &mut self.open_transaction().work;
+        if deletes && work.unconfirmed.contains_key(&root) {
+            Arc::make_mut(work).unconfirmed.entry(root).or_default().has_deleted_since = true;
+        }
         let first = written.statements.iter().map(|(statement, _)| *statement).min();
         let (Some(first), Some(key_lock)) = (first, table.key_lock().filter(|_| !keys.is_empty())) else {
             return Ok(false);
@@ -41,7 +45,6 @@ impl Session {
         }
         let had_fixed_snapshot = self.open_transaction().has_fixed_snapshot();
         let view = self.open_transaction().latest_view().await?;
-        let root = view.catalog.root_table(table.id).map_or(table.id, |root| root.id);
         let is_shared = view.snapshot.catalog().get(root).is_some() && !table.name.is_temporary();
         let checked_at = (is_shared && !has_lock).then(|| view.snapshot.commit());
 
@@ -81,7 +84,9 @@ impl Session {
 
     /// The last step before COMMIT.
     pub(super) async fn confirm_keys(&mut self) -> Result<()> {
-        for (id, UnconfirmedKeys { checked_at, rows }) in self.open_transaction().work.unconfirmed.clone() {
+        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since }) in
+            self.open_transaction().work.unconfirmed.clone()
+        {
             let catalog = self.open_transaction().latest_view().await?.catalog;
             let Some(table) = catalog.get(id).and_then(|relation| relation.as_table()) else { continue };
             let Some(key_lock) = table.key_lock() else { continue };
@@ -93,7 +98,7 @@ impl Session {
                 let among = match checked_at.filter(|checked_at| *checked_at < view.snapshot.commit()) {
                     _ if key.timing() == Timing::Deferred => own_rows,
                     None => continue,
-                    Some(_) if rows <= FEW_ROWS => own_rows,
+                    Some(_) if rows <= FEW_ROWS || has_deleted_since => own_rows,
                     Some(checked_at) => Recent { since: Since::Commit(checked_at), estimated_rows: FEW_ROWS },
                 };
                 self.check_key(table, key, Some(among), None, &view).await?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use expr::Expr;
 use model::catalog::{Distribution, Index, Relation, Table, TableColumn};
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::keys::distribution_for_keys;
@@ -90,7 +90,7 @@ impl Binder<'_> {
             return Ok(self.defined(tag));
         }
         version::require(FormatVersion::V2, "checking or rewriting a table's rows")?;
-        self.weaken_lock(new.id, LockMode::Modify);
+        self.admit_appenders(new.id);
         let changes = std::mem::take(&mut self.changes);
         Ok(Statement::Reshape(Reshape {
             tag,

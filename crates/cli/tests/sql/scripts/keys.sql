@@ -143,6 +143,8 @@ SELECT v FROM hinted GROUP BY id;
 INSERT INTO hinted VALUES (1, 1) ON CONFLICT (id) DO NOTHING;
 
 DROP TABLE account;
-ALTER TABLE account DROP COLUMN id;
+CREATE TABLE kind (name text, code int PRIMARY KEY);
+CREATE TABLE thing (code int REFERENCES kind);
+ALTER TABLE kind DROP COLUMN code;
 DROP TABLE account CASCADE;
 SELECT conname FROM pg_constraint WHERE conrelid = 'entry'::regclass ORDER BY 1;

@@ -1,4 +1,5 @@
 -- Keys, upserts, sequences and ALTER on partitioned tables.
+SET ledgerline.table_partitions = 1;
 CREATE TABLE stray (id int PRIMARY KEY, day int) PARTITION BY RANGE (day);
 CREATE TABLE sale (id int, day int, ticket serial, amount int, note varchar(5), PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
 CREATE TABLE sale_1 PARTITION OF sale FOR VALUES FROM (0) TO (10);
