@@ -4,13 +4,15 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
-use model::{QueryId, RuleSet, SegmentStamp, Site};
+use model::catalog::SequenceOperation;
+use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
+use crate::runtime::sequences::UseSequence;
 use crate::{Job, MemoryNeed};
 
 model::formats! {
@@ -39,11 +41,13 @@ model::formats! {
         1 => wrote: bool,
         2 => load: LoadCounters,
         3 => fired: RuleSet,
+        #[advisory(V2)] 44 => storages_written: u32,
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }
     #[since(V2)] call ObserveJob { 0 => query: QueryId, 1 => scans: Vec<NodeId> }
+    #[since(V2)] call UseSequence { 0 => query: QueryId, 1 => sequence: ObjectId, 2 => operation: SequenceOperation }
     call ListJobs { 0 => with_nodes: bool }
 
     struct JobProgress {

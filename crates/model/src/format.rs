@@ -10,7 +10,7 @@ use crate::error::{Fields, Retry, SqlError, SqlState};
 use crate::ids::{QueryId, Site};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
-use crate::snapshot::{OwnWrites, SegmentStamp};
+use crate::snapshot::{OwnWrites, SegmentStamp, Since};
 use crate::types::{Registry, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
@@ -36,7 +36,14 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
-    enum LockMode { 0 => Append, 1 => Modify, 2 => Exclusive }
+    enum LockMode {
+        0 => Append,
+        1 => Modify,
+        2 => Exclusive,
+        140 => IntendAppend,
+        141 => IntendModify,
+        142 => IntendExclusive,
+    }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
     custom DictionaryValues {}
@@ -64,6 +71,8 @@ crate::formats! {
         2 => earlier: RoaringBitmap,
         #[since(V2)] 63 => is_mirrored: bool,
     }
+
+    enum Since { 0 => Statement(0 => statement: StatementNumber), 1 => Commit(0 => commit: CommitNumber) }
 
     enum Type {
         0 => Unknown,

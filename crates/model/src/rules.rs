@@ -96,6 +96,8 @@ pub enum Rule {
     ProjectionAfterLimit,
     /// Has an UPDATE read and carry only the columns that it sets, and find the others when it stores the rows.
     PartialUpdate,
+    /// Checks a unique key only for the values that were written, and not at all if ON CONFLICT has seen to it.
+    IncrementalKeyCheck,
     /// Drops a sort beneath a join.
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
@@ -154,6 +156,8 @@ pub enum Rule {
     // Placement of other operators, in `planner::place`.
     /// Runs a scan or an insert on one segment, when constants fix its distribution key.
     DirectDispatch,
+    /// Leaves out the partitions whose bounds a scan's filters rule out.
+    PartitionPruning,
     /// Puts a scan's cheapest and most selective filters first, by their estimates.
     FilterReordering,
     /// Makes only the rows of a system relation that have the names or oids asked for.

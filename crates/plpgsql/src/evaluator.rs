@@ -16,8 +16,15 @@ use sql::{Environment, Parameters, Parsed, Statement};
 use crate::runtime::{Notices, Runtime};
 
 /// The functions that ask about the session, and whose answers do not change within a statement.
-const SESSION_FUNCTIONS: [&str; 7] =
-    ["version", "current_user", "session_user", "current_database", "current_schema", "pg_backend_pid", "pg_is_in_recovery"];
+const SESSION_FUNCTIONS: [&str; 7] = [
+    "version",
+    "current_user",
+    "session_user",
+    "current_database",
+    "current_schema",
+    "pg_backend_pid",
+    "pg_is_in_recovery",
+];
 
 /// What binding an expression needs to know of a session.
 pub struct SessionFacts {
@@ -59,14 +66,21 @@ pub(crate) fn needs_session() -> SqlError {
 }
 
 impl Evaluator {
-    pub(crate) fn new(facts: Arc<SessionFacts>, runtime: Arc<Runtime>, context: Context, tentative: Option<Arc<Notices>>) -> Self {
+    pub(crate) fn new(
+        facts: Arc<SessionFacts>,
+        runtime: Arc<Runtime>,
+        context: Context,
+        tentative: Option<Arc<Notices>>,
+    ) -> Self {
         Self { facts, runtime, context, tentative }
     }
 
     /// The one row of a query, or `None` if only a session can compute it.
     pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type)>>> {
         let outcome = memory::refusable(|| {
-            let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else { return Ok(None) };
+            let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
+                return Ok(None);
+            };
             let Some(values) = constant_row(&query, &self.context, self.tentative.is_none())? else { return Ok(None) };
             Ok(Some(query.outputs.into_iter().zip(values).map(|((name, it), value)| (name, value, it.ty)).collect()))
         });

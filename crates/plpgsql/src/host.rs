@@ -26,9 +26,19 @@ pub trait Host: Send {
     /// For the catalog and the settings as they are now.
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
-    fn run<'a>(&'a mut self, statement: Parsed, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>>;
+    fn run<'a>(
+        &'a mut self,
+        statement: Parsed,
+        parameters: &'a [(Value, Type)],
+        most_rows: u64,
+    ) -> BoxFuture<'a, Result<Reply>>;
     /// Runs each statement of a text, and gives the reply of the last.
-    fn run_text<'a>(&'a mut self, text: &'a str, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>>;
+    fn run_text<'a>(
+        &'a mut self,
+        text: &'a str,
+        parameters: &'a [(Value, Type)],
+        most_rows: u64,
+    ) -> BoxFuture<'a, Result<Reply>>;
     fn begin_subtransaction(&mut self) -> Result<()>;
     fn end_subtransaction(&mut self, commits: bool);
     /// Begins another transaction too.

@@ -63,12 +63,28 @@ pub(crate) struct Step {
 
 pub(crate) enum Statement {
     Block(Block),
-    Assign { target: Name, index: Option<Expression>, value: Expression },
+    Assign {
+        target: Name,
+        index: Option<Expression>,
+        value: Expression,
+    },
     /// IF and CASE. Without `otherwise`, some branch must be taken.
-    Choose { subject: Option<Expression>, branches: Vec<(Expression, Vec<Step>)>, otherwise: Option<Vec<Step>> },
-    Loop { label: Option<String>, kind: Iteration, body: Vec<Step> },
+    Choose {
+        subject: Option<Expression>,
+        branches: Vec<(Expression, Vec<Step>)>,
+        otherwise: Option<Vec<Step>>,
+    },
+    Loop {
+        label: Option<String>,
+        kind: Iteration,
+        body: Vec<Step>,
+    },
     /// EXIT or CONTINUE.
-    Jump { label: Option<String>, continues: bool, condition: Option<Expression> },
+    Jump {
+        label: Option<String>,
+        continues: bool,
+        condition: Option<Expression>,
+    },
     Return(Option<Returned>),
     ReturnNext(Option<Returned>),
     ReturnQuery(Source),
@@ -77,17 +93,37 @@ pub(crate) enum Statement {
     Raise(Raise),
     /// RAISE alone, in a handler.
     RaiseAgain,
-    Assert { condition: Expression, message: Option<Expression> },
+    Assert {
+        condition: Expression,
+        message: Option<Expression>,
+    },
     /// A statement whose rows are thrown away.
     Perform(Parsed),
-    Run { source: Source, into: Option<Into> },
+    Run {
+        source: Source,
+        into: Option<Into>,
+    },
     /// With each argument that is a name, and so may take an output.
-    Call { statement: Parsed, targets: Vec<Option<Name>> },
-    Diagnostics { is_stacked: bool, items: Vec<(Name, String)> },
-    Open { cursor: Name, source: Option<Source> },
-    Fetch { cursor: Name, targets: Vec<Name> },
+    Call {
+        statement: Parsed,
+        targets: Vec<Option<Name>>,
+    },
+    Diagnostics {
+        is_stacked: bool,
+        items: Vec<(Name, String)>,
+    },
+    Open {
+        cursor: Name,
+        source: Option<Source>,
+    },
+    Fetch {
+        cursor: Name,
+        targets: Vec<Name>,
+    },
     Close(Name),
-    EndTransaction { commits: bool },
+    EndTransaction {
+        commits: bool,
+    },
     Nothing,
 }
 

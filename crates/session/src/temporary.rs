@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leader::{Changes, LeaderHandle, Locator};
-use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
+use model::catalog::{Catalog, CatalogChange, Relation, TEMP_SCHEMA_PREFIX};
 use model::{LockMode, ObjectId, Result};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_millis(500);
@@ -57,7 +57,9 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
 
 fn drops(catalog: &Catalog, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
     let mut changes = Vec::new();
-    for relation in catalog.relations().filter(|relation| chosen(&relation.name().schema)) {
+    // A temporary partition is of a temporary table, and goes with it.
+    let is_chosen = |relation: &&Relation| chosen(&relation.name().schema) && relation.as_partition().is_none();
+    for relation in catalog.relations().filter(is_chosen) {
         drop_with_dependents(catalog, relation.id(), &mut changes);
     }
     let schemas = catalog.schemas().filter(|(name, _)| chosen(name));
@@ -69,6 +71,9 @@ pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mu
     if !changes.contains(&CatalogChange::Drop(id)) {
         catalog.dependents(id).for_each(|dependent| drop_with_dependents(catalog, dependent.id(), changes));
         changes.push(CatalogChange::Drop(id));
+        for owned in catalog.get(id).map_or(&[][..], |relation| relation.owned_sequences()) {
+            drop_with_dependents(catalog, owned.sequence, changes);
+        }
     }
 }
 

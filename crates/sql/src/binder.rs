@@ -14,11 +14,12 @@ use crate::column_names::column_positions;
 use crate::deferred::Deferred;
 use crate::invocation::Invocation;
 use crate::recorder::Recorder;
-use crate::routine::{Calls, calls_made_once};
 use crate::relation::Usage;
+use crate::routine::{Calls, calls_made_once};
 use crate::scope::{Clause, Cte, Level};
+use crate::sequence_uses::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
-use crate::{Environment, Statement};
+use crate::{Environment, Statement, Target, WriteVerb};
 
 /// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
 const MAX_JOINS: usize = 5000;
@@ -37,6 +38,8 @@ pub struct Bound {
     pub parameter_types: Vec<Type>,
     /// The session takes these, then takes its snapshot, and binds again if the catalog moved meanwhile.
     pub locks: Vec<(ObjectId, LockMode)>,
+    /// Some are for FOR UPDATE or FOR SHARE.
+    pub locks_rows: bool,
     /// Such as `table "t" does not exist, skipping`.
     pub notices: Vec<SqlError>,
     /// A table that it creates ON COMMIT DROP.
@@ -71,14 +74,19 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
-    /// The value of each column that USING makes by a cast, or from both sides of a full join.
-    pub merged_columns: HashMap<ColumnId, Expr>,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
     pub calls: Calls,
+    /// The tables that the statement writes to.
+    pub targets: Vec<Target>,
+    /// Set until the statement's first WITH, or the place where that would be, has been reached.
+    pub may_write_in_with: bool,
+    pub has_writes_in_with: bool,
+    pub locks_rows: bool,
+    pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
@@ -112,11 +120,14 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
-            merged_columns: HashMap::new(),
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
             calls: Calls::default(),
+            targets: Vec::new(),
+            may_write_in_with: false,
+            has_writes_in_with: false,
+            sequence_uses: SequenceUses::default(),
             recorder: None,
             declared_places: HashMap::new(),
             dropped_at_commit: None,
@@ -127,6 +138,7 @@ impl<'a> Binder<'a> {
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
+            locks_rows: false,
             notices: Vec::new(),
             depth: 0,
             joins: 0,
@@ -171,6 +183,7 @@ impl<'a> Binder<'a> {
         }
         if let Some(query) = statement.query() {
             check_depth(&query.root, 0)?;
+            self.sequence_uses.check_order(&query.root)?;
             if self.is_describing() {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }
@@ -188,6 +201,7 @@ impl<'a> Binder<'a> {
         Ok(Bound {
             statement,
             parameter_types,
+            locks_rows: self.locks_rows && !self.locks.is_empty(),
             locks: self.locks,
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
@@ -199,8 +213,12 @@ impl<'a> Binder<'a> {
     fn command(&mut self, command: &Command) -> Result<Statement> {
         Ok(match command {
             Command::Query(query) => {
+                self.may_write_in_with = true;
                 let rows = self.query(query)?;
-                Statement::Query(self.finish(rows)?)
+                match self.targets.first() {
+                    Some(target) => self.finish_write(WriteVerb::Select, target.table.clone(), rows, true)?,
+                    None => Statement::Query(self.finish(rows)?),
+                }
             }
             Command::Write(write) => self.write(write)?,
             Command::Refused(error) => return Err(error.clone()),
@@ -243,7 +261,7 @@ impl<'a> Binder<'a> {
                 for name in names {
                     let table = self.table_for("LOCK", name)?;
                     self.require_on_rows(table.id, *privileges);
-                    self.locks.extend(mode.map(|mode| (table.id, mode)));
+                    mode.inspect(|mode| self.lock(table.id, *mode));
                 }
                 Statement::Lock
             }
@@ -252,9 +270,14 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
-            Command::CreateIndex { name, if_not_exists, table, columns } => {
-                self.create_index(name.as_deref(), *if_not_exists, table, columns)?
+            Command::Partition(command) => self.partition_command(command)?,
+            Command::CreateIndex { name, if_not_exists, table, columns, key } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?
             }
+            Command::CreateSequence { name, temporary, if_not_exists, clauses } => {
+                self.create_sequence(name, *temporary, *if_not_exists, clauses)?
+            }
+            Command::AlterSequence { name, if_exists, clauses } => self.alter_sequence(name, *if_exists, clauses)?,
             Command::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
@@ -272,7 +295,7 @@ impl<'a> Binder<'a> {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
             Command::Comment(subject, text) => self.comment(subject, text)?,
-            Command::Truncate(names) => self.truncate(names)?,
+            Command::Truncate { names, restarts_identity } => self.truncate(names, *restarts_identity)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
         })
@@ -299,7 +322,17 @@ impl<'a> Binder<'a> {
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
-        self.locks.push((object, mode));
+        let ancestors = self.catalog.ancestors(object);
+        if !ancestors.iter().any(|ancestor| self.locks.contains(&(*ancestor, LockMode::Exclusive))) {
+            self.locks.push((object, mode));
+            self.locks.extend(ancestors.into_iter().map(|ancestor| (ancestor, mode.intention())));
+        }
+    }
+
+    /// Has the statement begin by letting others add rows to a table that it would have locked exclusively.
+    pub fn admit_appenders(&mut self, table: ObjectId) {
+        let exclusive = self.locks.iter_mut().filter(|lock| **lock == (table, LockMode::Exclusive));
+        exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {

@@ -12,8 +12,10 @@
 //! Invariant: whatever is accepted means what it means in PostgreSQL 15. Syntax that is parsed and not implemented
 //! gives 0A000, which is why syntax trees are taken apart without `..` wherever a field could change an answer.
 
+mod assertion;
 mod ast;
 mod binder;
+mod branches;
 mod column_names;
 mod command;
 mod copy;
@@ -23,6 +25,10 @@ mod environment;
 mod in_memory;
 mod invocation;
 mod keywords;
+mod merge;
+mod on_conflict;
+mod partition_command;
+mod partitions;
 mod query;
 mod recorder;
 mod refusal;
@@ -32,6 +38,8 @@ mod routine;
 mod routine_command;
 mod scalar;
 mod scope;
+mod sequence_functions;
+mod sequence_uses;
 mod set_functions;
 mod statement;
 mod stored;
@@ -40,13 +48,14 @@ mod type_name;
 mod variables;
 mod write;
 
+pub use assertion::Assertion;
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use routine::{DeclaredType, callee_of, column_types};
-pub use variables::{Content, NameConflict, Variable, Variables};
-pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
+pub use statement::{Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb};
 pub use stored::{Printer, ROW_ARRAY_OFFSET, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
+pub use variables::{Content, NameConflict, Variable, Variables};

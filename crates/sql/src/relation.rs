@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -27,6 +27,15 @@ pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
 
 pub(crate) fn wrong_kind(name: &QualifiedName, wanted: &str) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a {wanted}", name.name))
+}
+
+/// The table as ONLY sees it. A partitioned table has no rows of its own.
+pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
+    if !table.partitioning.is_declared() {
+        return table.clone();
+    }
+    let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
+    Arc::new(Table { partitioning, ..Table::clone(table) })
 }
 
 impl Binder<'_> {
@@ -82,11 +91,10 @@ impl Binder<'_> {
         refuse(self.is_superuser() && self.is_system_relation(name), "writing to a system catalog")
     }
 
+    /// A partition comes as a table that has only its rows.
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
-        match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
-            Relation::Table(table) => Ok(table),
-            Relation::View(view) => Err(wrong_kind(&view.name, "table")),
-        }
+        let relation = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
+        self.catalog.table_of(&relation).ok_or_else(|| wrong_kind(relation.name(), "table"))
     }
 
     /// For a statement in which PostgreSQL would take a view too.
@@ -138,15 +146,17 @@ impl Binder<'_> {
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
-            Relation::Table(table) => {
+            Relation::Table(_) | Relation::Partition(_) => {
+                let table = self.catalog.table_of(relation).ok_or_else(changed_meanwhile)?;
                 if table.materialized.as_ref().is_some_and(|it| !it.is_populated) && self.denial.is_none() {
                     let message = format!("materialized view \"{}\" has not been populated", table.name.name);
                     let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
                     self.denial = Some(error.hint("Use the REFRESH MATERIALIZED VIEW command."));
                 }
-                let (scan, source) = self.scan(table, alias);
+                let (scan, source) = self.scan(&table, alias);
                 (Logical::Scan(scan), source)
             }
+            Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 let (plan, fields) = self.expand_view(view)?;
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
@@ -171,9 +181,28 @@ impl Binder<'_> {
             fields.push(Field { name: stored.name.clone(), column });
         }
         columns.push((segment_id, ScanColumn::SegmentId));
-        let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
+        let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
+        if table.partitioning.is_declared() || self.catalog.partition(table.id).is_some() {
+            let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
+            columns.push((column, ScanColumn::PartitionId));
+            hidden.push(Field { name: "tableoid".to_owned(), column });
+        }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
-        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, ..Source::default() })
+        (
+            Scan { table: table.clone(), alias, columns, recent: None },
+            Source { name, fields, hidden, ..Source::default() },
+        )
+    }
+
+    /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
+    pub fn lock_rows_of(&mut self, from: &Logical) {
+        from.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                self.require_on_rows(scan.table.id, Privileges::UPDATE);
+                self.lock(scan.table.id, LockMode::Modify);
+                self.locks_rows = true;
+            }
+        });
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

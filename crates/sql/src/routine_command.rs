@@ -39,7 +39,10 @@ pub(crate) enum RoutineOption {
     Strict(bool),
     SecurityDefiner(bool),
     /// No value removes the setting, and no name removes them all.
-    Set { name: Option<String>, value: Option<String> },
+    Set {
+        name: Option<String>,
+        value: Option<String>,
+    },
 }
 
 pub(crate) struct RoutineName {

@@ -4,7 +4,7 @@
 //! innermost level first. A column found further out makes the inner query correlated, and that needs no marking:
 //! its plan just uses a column that it does not make.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
 use model::{Result, SqlError, SqlState};
@@ -49,10 +49,13 @@ pub(crate) enum Clause {
     Offset,
     Values,
     Set,
+    When,
+    Transform,
     Returning,
     Check,
     Default,
     Argument,
+    PartitionBound,
     Filter,
     AggregateArgument,
     WindowArgument,
@@ -73,8 +76,11 @@ impl Clause {
             Clause::Offset => "OFFSET",
             Clause::Values => "VALUES",
             Clause::Set => "UPDATE",
+            Clause::When => "WHEN",
+            Clause::Transform => "transform expressions",
             Clause::Returning => "RETURNING",
             Clause::Check => "check constraints",
+            Clause::PartitionBound => "partition bound",
             Clause::Default => "DEFAULT expressions",
             Clause::Argument => "EXECUTE parameters",
             Clause::Filter => "FILTER",
@@ -96,6 +102,8 @@ pub(crate) struct Level {
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
+    /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
+    pub merged_columns: HashMap<ColumnId, Expr>,
     pub aggregates: Vec<(Column, Aggregate)>,
     /// The arguments of ordered-set aggregates that precede WITHIN GROUP.
     pub direct_arguments: Vec<Expr>,
@@ -129,6 +137,8 @@ pub(crate) enum NotYet {
     InItsOwnSeed,
     /// Under RECURSIVE it hides any table of its name, from the start of its list.
     DefinedLater,
+    /// It is a write without RETURNING.
+    ReturnsNothing,
 }
 
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is

@@ -97,7 +97,12 @@ fn as_view(heading: &Heading) -> Relation {
 
 /// Whether PostgreSQL would call it a table.
 pub(crate) fn is_table(relation: &Relation) -> bool {
-    relation.as_table().is_some() || relation.id() < FIRST_VIEW
+    relation.is_table_or_partition() || relation.id() < FIRST_VIEW
+}
+
+/// Whether PostgreSQL would call it a view.
+pub(crate) fn is_view(relation: &Relation) -> bool {
+    matches!(relation, Relation::View(_)) && !is_table(relation)
 }
 
 /// A view, if it is a user's. The system's have no query.

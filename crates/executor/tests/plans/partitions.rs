@@ -13,10 +13,10 @@ const WIDTH: i128 = 5000;
 /// Storage `n` takes the `n`th range of [`WIDTH`] numbers from 1. There are more than may be open at once.
 fn by_ranges(has_default: bool) -> TableRef {
     let start = |position: u64| vec![RangeBound::Value(int(1 + i128::from(position) * WIDTH))];
-    let range = |n| Partition { bounds: Bounds::Range { from: start(n), to: start(n + 1) }, storage: StorageId(n) };
-    let default = has_default.then_some(Partition { bounds: Bounds::Default, storage: StorageId(6) });
+    let range = |n| Partition::unnamed(Bounds::Range { from: start(n), to: start(n + 1) }, StorageId(n));
+    let default = has_default.then_some(Partition::unnamed(Bounds::Default, StorageId(6)));
     let partitions = [3, 0, 5, 1, 4, 2].map(range).into_iter().chain(default).collect();
-    let partitioning = Partitioning { key: vec![ColumnNumber(0)], partitions };
+    let partitioning = Partitioning { key: vec![ColumnNumber(0)], partitions, ..Partitioning::default() };
     TableRef { partitioning, ..TableRef::ordinary("numbers", StorageId(0)) }
 }
 
@@ -58,7 +58,9 @@ async fn a_delete_finds_each_row_in_its_own_partition() {
     let row_id = joined.columns[2];
     assert_eq!(row_id.ty, Type::Int8);
     let found = motion(joined, Gang::All, Routing::Explicit(segment));
-    cluster.rows(gather(over(found, Operator::Delete { table: by_ranges(true), row_id })), CRAMPED).await;
+    cluster
+        .rows(gather(over(found, Operator::Delete { table: by_ranges(true), row_id, if_repeated: None })), CRAMPED)
+        .await;
     assert_eq!(stored(&cluster, by_ranges(true)).await, (1..=24_000).filter(|n| n % 7 != 0).collect::<Vec<_>>());
 }
 

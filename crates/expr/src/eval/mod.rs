@@ -62,6 +62,8 @@ impl Evaluator {
 pub struct EvaluatorList {
     roots: Vec<Node>,
     rules: Rules,
+    /// A volatile function may do something, so it is run on no rows but its own.
+    may_speculate: bool,
 }
 
 impl EvaluatorList {
@@ -76,7 +78,9 @@ impl EvaluatorList {
             };
             Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
         })?;
-        Ok(Self { roots, rules })
+        // A user's function may never return for the rows of another branch.
+        let may_speculate = !exprs.iter().any(|expr| expr.is_volatile() || expr.needs_coordinator());
+        Ok(Self { roots, rules, may_speculate })
     }
 
     pub fn on<'a>(&'a self, batch: &'a Batch) -> Evaluation<'a> {
@@ -102,7 +106,8 @@ impl Evaluation<'_> {
     }
 
     fn input(&self) -> Input<'_> {
-        Input::new(self.batch.columns(), self.batch.rows(), &self.known, &self.list.rules)
+        let input = Input::new(self.batch.columns(), self.batch.rows(), &self.known, &self.list.rules);
+        Input { may_speculate: self.list.may_speculate, ..input }
     }
 }
 

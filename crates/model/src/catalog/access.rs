@@ -54,8 +54,10 @@ impl Privileges {
 pub enum ObjectClass {
     Database,
     Schema,
+    /// A table or a view.
     Relation,
     Routine,
+    Sequence,
 }
 
 impl ObjectClass {
@@ -65,6 +67,7 @@ impl ObjectClass {
             ObjectClass::Schema => "schema",
             ObjectClass::Relation => "relation",
             ObjectClass::Routine => "function",
+            ObjectClass::Sequence => "sequence",
         }
     }
 
@@ -76,6 +79,7 @@ impl ObjectClass {
             ObjectClass::Schema => Privileges::USAGE | Privileges::CREATE,
             ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE - Privileges::EXECUTE,
             ObjectClass::Routine => Privileges::EXECUTE,
+            ObjectClass::Sequence => Privileges::USAGE | Privileges::SELECT | Privileges::UPDATE,
         }
     }
 }
@@ -197,9 +201,10 @@ impl Catalog {
             return access.class.privileges();
         }
         let inherited = self.roles.inherited_by(role);
+        let usage = if access.class == ObjectClass::Schema { Privileges::USAGE } else { Privileges::empty() };
         let everywhere = [
-            (RoleId::READ_ALL_DATA, Privileges::USAGE | Privileges::SELECT),
-            (RoleId::WRITE_ALL_DATA, Privileges::USAGE | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE),
+            (RoleId::READ_ALL_DATA, usage | Privileges::SELECT),
+            (RoleId::WRITE_ALL_DATA, usage | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE),
         ];
         let grants = access.effective_grants();
         let held = grants.iter().chain(everywhere).filter(|(to, _)| *to == RoleId::PUBLIC || inherited.contains(to));

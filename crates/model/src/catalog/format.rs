@@ -7,12 +7,18 @@ use imbl::OrdMap;
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
+use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
-use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
+use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
+use crate::catalog::sequences::{
+    Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions,
+};
 use crate::catalog::{
-    Materialized,    Catalog, CatalogChange, CheckConstraint, Distribution, Index, QualifiedName, Relation, Table, TableColumn, View,
+    Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Table,
+    TableColumn, View,
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
@@ -20,7 +26,7 @@ use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
-    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 90 => Routine }
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 3 => Sequence, #[since(V2)] 4 => Routine }
     newtype Grants(Vec<(RoleId, Privileges)>)
     struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
 
@@ -60,7 +66,7 @@ crate::formats! {
         6 => Qualifier(0 => range_index: RangeIndex),
         7 => Column(0 => range_index: Option<RangeIndex>, 1 => column_number: ColumnNumber),
         8 => Constant(0 => value: Value, 1 => ty: Type),
-        #[since(V2)] 90 => Routine(0 => object_id: ObjectId),
+        #[since(V2)] 9 => Routine(0 => object_id: ObjectId),
     }
 
     struct Table {
@@ -74,12 +80,76 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
-        #[since(V2)] 20 => materialized: Option<Materialized>,
+        #[since(V2)] 10 => foreign_keys: Vec<ForeignKey>,
+        #[since(V2)] 11 => sequences: Vec<OwnedSequence>,
+        #[since(V2)] 12 => has_default_distribution: bool,
+        #[since(V2)] 13 => materialized: Option<Materialized>,
     }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
 
-    struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber>, 3 => is_clustered: bool }
+    struct Index {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => columns: Vec<ColumnNumber>,
+        3 => is_clustered: bool,
+        4 => key: Option<Key>,
+    }
+
+    struct Key { 0 => kind: KeyKind, 1 => nulls_are_equal: bool, 2 => timing: Timing }
+    enum KeyKind { 0 => Primary, 1 => Unique, 2 => Index }
+    enum Timing { 0 => Immediate, 1 => Deferrable, 2 => Deferred }
+
+    struct ForeignKey {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => columns: Vec<ColumnNumber>,
+        3 => table: ObjectId,
+        4 => referenced: Vec<ColumnNumber>,
+        5 => options: ForeignKeyOptions,
+    }
+
+    struct ForeignKeyOptions {
+        0 => is_match_full: bool,
+        1 => on_update: ReferentialAction,
+        2 => on_delete: ReferentialAction,
+        3 => timing: Timing,
+    }
+
+    enum ReferentialAction { 0 => NoAction, 1 => Restrict, 2 => Cascade, 3 => SetNull, 4 => SetDefault }
+
+    struct Sequence {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => options: SequenceOptions,
+        3 => generation: u64,
+        4 => first: i64,
+    }
+
+    struct SequenceOptions {
+        0 => ty: Type,
+        1 => start: i64,
+        2 => increment: i64,
+        3 => min: i64,
+        4 => max: i64,
+        5 => cache: i64,
+        6 => cycles: bool,
+    }
+
+    struct OwnedSequence { 0 => column: ColumnNumber, 1 => sequence: ObjectId, 2 => identity: Option<Identity> }
+    enum Identity { 0 => Always, 1 => ByDefault }
+    struct Counter { 0 => sequence: ObjectId, 1 => generation: u64 }
+    struct Position { 0 => last_value: i64, 1 => is_called: bool }
+    struct Run { 0 => first: i64, 1 => step: i64, 2 => count: u64 }
+
+    enum SequenceOperation {
+        0 => Next { 0 => count: u64, 1 => is_for_identity: bool },
+        1 => Set(0 => position: Position),
+        2 => Current,
+        3 => Latest,
+        4 => LastValue,
+        5 => IsCalled,
+    }
 
     struct TableColumn {
         0 => number: ColumnNumber,
@@ -91,7 +161,12 @@ crate::formats! {
         6 => missing: Value,
     }
 
-    struct CheckConstraint { 0 => id: ObjectId, 1 => name: String, 2 => condition: Definition }
+    struct CheckConstraint {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => condition: Definition,
+        #[since(V2)] 3 => is_unvalidated: bool,
+    }
 
     enum Distribution {
         0 => Hashed(0 => column_numbers: Vec<ColumnNumber>),
@@ -107,7 +182,13 @@ crate::formats! {
     }
 
     struct QualifiedName { 0 => schema: String, 1 => name: String }
-    enum Relation { 0 => Table(0 => table: Arc<Table>), 1 => View(0 => view: Arc<View>) }
+
+    enum Relation {
+        0 => Table(0 => table: Arc<Table>),
+        1 => View(0 => view: Arc<View>),
+        #[since(V2)] 140 => Partition(0 => partition: Arc<NamedPartition>),
+        #[since(V2)] 155 => Sequence(0 => sequence: Arc<Sequence>),
+    }
 
     enum CatalogChange {
         0 => CreateSchema { 0 => name: String, 1 => id: ObjectId, 2 => access: Access },
@@ -124,6 +205,8 @@ crate::formats! {
         #[since(V2)] 90 => CreateRoutine(0 => routine: Arc<Routine>, 1 => access: Access),
         #[since(V2)] 91 => ReplaceRoutine { 0 => old: Arc<Routine>, 1 => new: Arc<Routine> },
         #[since(V2)] 92 => DropRoutine(0 => object_id: ObjectId),
+        #[since(V2)] 140 => Repartition(0 => change: Repartition),
+        #[since(V2)] 155 => SetCounter(0 => counter: Counter, 1 => position: Option<Position>),
     }
 
     struct Routine {
@@ -157,15 +240,16 @@ crate::formats! {
 
     struct Catalog {
         0 => schemas: OrdMap<String, ObjectId>,
-        1 => relations: OrdMap<ObjectId, Relation>,
+        1 => relations: Relations,
         2 => names: OrdMap<QualifiedName, ObjectId>,
         3 => roles: Roles,
         4 => access: OrdMap<ObjectId, Access>,
         5 => defaults: OrdMap<DefaultScope, Grants>,
         6 => comments: OrdMap<Subject, Arc<str>>,
         7 => newest: Newest,
-        #[since(V2)] 20 => routines: OrdMap<ObjectId, Arc<Routine>>,
-        #[since(V2)] 21 => routine_names: OrdMap<String, Vec<ObjectId>>,
+        #[since(V2)] 8 => counters: OrdMap<Counter, Position>,
+        #[since(V2)] 9 => routines: OrdMap<ObjectId, Arc<Routine>>,
+        #[since(V2)] 10 => routine_names: OrdMap<String, Vec<ObjectId>>,
     }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }
@@ -188,8 +272,52 @@ crate::formats! {
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
     struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
 
-    struct Partitioning { 0 => key: Vec<ColumnNumber>, 1 => partitions: Vec<Partition> }
-    struct Partition { 0 => bounds: Bounds, 1 => storage: StorageId }
+    struct Partitioning {
+        0 => key: Vec<ColumnNumber>,
+        1 => partitions: Vec<Partition>,
+        #[since(V2)] 2 => strategy: Option<Strategy>,
+        #[since(V2)] 3 => branches: Vec<Branch>,
+        #[since(V2)] 4 => templates: Vec<Template>,
+    }
+
+    struct Partition {
+        0 => bounds: Bounds,
+        1 => storage: StorageId,
+        #[since(V2)] 2 => id: Option<ObjectId>,
+        #[since(V2)] 3 => parent: Option<ObjectId>,
+    }
+
+    enum Strategy { 0 => Range, 1 => List }
+
+    struct Branch {
+        0 => id: ObjectId,
+        1 => parent: Option<ObjectId>,
+        2 => bounds: Bounds,
+        3 => key: Vec<ColumnNumber>,
+        4 => strategy: Strategy,
+    }
+
+    struct Template {
+        0 => key: Vec<ColumnNumber>,
+        1 => strategy: Strategy,
+        2 => partitions: Vec<(Option<String>, Bounds)>,
+    }
+
+    struct NamedPartition {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => table: ObjectId,
+        3 => label: Option<String>,
+        4 => checks: Vec<CheckConstraint>;
+        columns
+    }
+
+    struct Repartition {
+        0 => table: ObjectId,
+        1 => removed: Vec<ObjectId>,
+        2 => branches: Vec<Branch>,
+        3 => partitions: Vec<Partition>,
+    }
 
     enum Bounds {
         0 => Default,

@@ -1,4 +1,4 @@
-//! Schemas, tables, views and roles, as of one commit.
+//! Schemas, tables, views, sequences and roles, as of one commit.
 //!
 //! A [`Catalog`] is a persistent structure: cloning is free, so each snapshot keeps the version that it began
 //! with, and a transaction lays its own uncommitted changes over a clone.
@@ -10,23 +10,31 @@ mod access;
 mod comments;
 mod definition;
 mod format;
+mod keys;
+mod named_partitions;
 mod numbering;
 mod partitions;
 mod roles;
 mod routines;
+mod sequences;
 
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
+pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
-pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
+pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
+pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 
 use imbl::OrdMap;
 
+use self::named_partitions::Relations;
 use self::numbering::Newest;
 use self::routines::routine_changed_meanwhile;
 use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
@@ -55,6 +63,10 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub sequences: Vec<OwnedSequence>,
+    /// Whether no DISTRIBUTED clause has been given, so that a key which is added later may choose the distribution.
+    pub has_default_distribution: bool,
     /// Set if it is a materialized view, whose rows only REFRESH writes.
     pub materialized: Option<Materialized>,
 }
@@ -91,7 +103,9 @@ impl Table {
         let exists = |number: &ColumnNumber| self.columns.iter().any(|column| column.number == *number);
         let mut indexed = self.indexes.iter().flat_map(|index| &index.columns);
         partitions::require(indexed.all(exists), "an index needs a column that is gone")?;
-        partitions::require(self.partitioning.key.iter().all(exists), "the partition key needs a column that is gone")?;
+        let key = self.partitioning.key_columns();
+        partitions::require(key.iter().all(exists), "the partition key needs a column that is gone")?;
+        self.check_keys_include(&key)?;
         partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
@@ -115,6 +129,8 @@ pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
+    /// NOT VALID: the rows that were there when it was added have not been checked.
+    pub is_unvalidated: bool,
 }
 
 /// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
@@ -125,6 +141,7 @@ pub struct Index {
     pub columns: Vec<ColumnNumber>,
     /// Whether compaction keeps the table's rows in the order of these columns. At most one index of a table is.
     pub is_clustered: bool,
+    pub key: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -171,6 +188,8 @@ impl QualifiedName {
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
+    Partition(Arc<NamedPartition>),
+    Sequence(Arc<Sequence>),
 }
 
 impl Relation {
@@ -178,6 +197,8 @@ impl Relation {
         match self {
             Relation::Table(table) => table.id,
             Relation::View(view) => view.id,
+            Relation::Partition(partition) => partition.id,
+            Relation::Sequence(sequence) => sequence.id,
         }
     }
 
@@ -185,6 +206,8 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.name,
             Relation::View(view) => &view.name,
+            Relation::Partition(partition) => &partition.name,
+            Relation::Sequence(sequence) => &sequence.name,
         }
     }
 
@@ -192,11 +215,16 @@ impl Relation {
         match self {
             Relation::Table(table) => &table.columns,
             Relation::View(view) => &view.columns,
+            Relation::Partition(partition) => &partition.columns,
+            Relation::Sequence(_) => &[],
         }
     }
 
     pub fn checks(&self) -> &[CheckConstraint] {
-        self.as_table().map_or(&[], |table| &table.checks)
+        match self {
+            Relation::Partition(partition) => &partition.checks,
+            _ => self.as_table().map_or(&[], |table| &table.checks),
+        }
     }
 
     pub fn indexes(&self) -> &[Index] {
@@ -213,10 +241,20 @@ impl Relation {
         if let Relation::Table(table) = self { Some(table) } else { None }
     }
 
+    pub fn as_partition(&self) -> Option<&Arc<NamedPartition>> {
+        if let Relation::Partition(partition) = self { Some(partition) } else { None }
+    }
+
+    /// Whether it is a table or a partition of one, which SQL does not tell apart.
+    pub fn is_table_or_partition(&self) -> bool {
+        matches!(self, Relation::Table(_) | Relation::Partition(_))
+    }
+
     pub fn noun(&self) -> &'static str {
         match self {
             Relation::Table(_) if self.is_materialized_view() => "materialized view",
-            Relation::Table(_) => "table",
+            Relation::Table(_) | Relation::Partition(_) => "table",
+            Relation::Sequence(_) => "sequence",
             Relation::View(_) => "view",
         }
     }
@@ -230,6 +268,7 @@ impl Relation {
         match self {
             Relation::Table(table) => table.materialized.as_ref().map(|materialized| &materialized.query),
             Relation::View(view) => Some(&view.query),
+            Relation::Partition(_) | Relation::Sequence(_) => None,
         }
     }
 
@@ -266,7 +305,9 @@ pub enum CatalogChange {
         old: Relation,
         new: Relation,
     },
+    /// The partitions within a table or a branch go with it.
     Drop(ObjectId),
+    Repartition(Repartition),
     CreateRole(Arc<Role>),
     /// Like `Replace`, this change and the next two apply only while the current value is still `old`.
     ReplaceRole {
@@ -291,12 +332,14 @@ pub enum CatalogChange {
         new: Arc<Routine>,
     },
     DropRoutine(ObjectId),
+    /// The leader commits these by themselves, outside any client's transaction.
+    SetCounter(Counter, Option<Position>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Catalog {
     schemas: OrdMap<String, ObjectId>,
-    relations: OrdMap<ObjectId, Relation>,
+    relations: Relations,
     /// The name of an index leads to its table.
     names: OrdMap<QualifiedName, ObjectId>,
     roles: Roles,
@@ -307,6 +350,7 @@ pub struct Catalog {
     routines: OrdMap<ObjectId, Arc<Routine>>,
     /// Names without their schemas.
     routine_names: OrdMap<String, Vec<ObjectId>>,
+    counters: OrdMap<Counter, Position>,
 }
 
 impl Default for Catalog {
@@ -318,7 +362,7 @@ impl Default for Catalog {
         let database = Access::new(ObjectClass::Database, RoleId::BOOTSTRAP);
         Self {
             schemas: OrdMap::unit(DEFAULT_SCHEMA.to_owned(), DEFAULT_SCHEMA_ID),
-            relations: OrdMap::new(),
+            relations: Relations::default(),
             names: OrdMap::new(),
             roles: Roles::default(),
             access: OrdMap::from_iter([(DATABASE, database), (DEFAULT_SCHEMA_ID, schema)]),
@@ -327,6 +371,7 @@ impl Default for Catalog {
             newest: Newest::default(),
             routines: OrdMap::new(),
             routine_names: OrdMap::new(),
+            counters: OrdMap::new(),
         }
     }
 }
@@ -373,9 +418,10 @@ impl Catalog {
         self.relations().filter_map(Relation::as_table)
     }
 
-    /// The views that name this relation.
+    /// The views that name this relation, or a partition within it.
     pub fn dependents(&self, id: ObjectId) -> impl Iterator<Item = &Relation> {
-        self.relations().filter(move |relation| relation.references().any(|referenced| referenced == id))
+        let within: HashSet<_> = self.descendants(id).into_iter().collect();
+        self.relations().filter(move |relation| relation.references().any(|it| it == id || within.contains(&it)))
     }
 
     pub fn roles(&self) -> &Roles {
@@ -424,6 +470,13 @@ impl Catalog {
             next.apply(change)?;
             next.newest.note(change);
         }
+        let repartitioned = changes.iter().filter_map(|change| match change {
+            CatalogChange::Repartition(change) => Some(change.table),
+            _ => None,
+        });
+        for table in repartitioned.collect::<BTreeSet<_>>() {
+            next.get(table).and_then(Relation::as_table).map_or(Ok(()), |table| table.validate())?;
+        }
         Ok(next)
     }
 
@@ -449,17 +502,12 @@ impl Catalog {
             CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => {
                 self.insert(new)?;
                 self.forget_orphaned_comments(new.id());
+                self.forget_unused_counters(old);
                 Ok(())
             }
             CatalogChange::Replace { .. } => Err(changed_meanwhile()),
-            CatalogChange::Drop(id) => {
-                let dropped = self.remove(*id)?;
-                self.access.remove(id);
-                self.forget_orphaned_comments(*id);
-                let dependent = self.dependents(*id).next().map(Relation::name);
-                let noun = dropped.noun();
-                dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
-            }
+            CatalogChange::Drop(id) => self.drop_relation(*id),
+            CatalogChange::Repartition(change) => self.repartition(change),
             CatalogChange::CreateRole(role) => self.roles.insert(role),
             CatalogChange::ReplaceRole { old, new } if self.roles.remove(old.id)? == *old => self.roles.insert(new),
             CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(old) => {
@@ -481,7 +529,30 @@ impl Catalog {
             }
             CatalogChange::ReplaceRoutine { .. } => Err(routine_changed_meanwhile()),
             CatalogChange::DropRoutine(id) => self.drop_routine(*id),
+            CatalogChange::SetCounter(counter, position) => {
+                self.set_counter(*counter, *position);
+                Ok(())
+            }
         }
+    }
+
+    fn drop_relation(&mut self, id: ObjectId) -> Result<()> {
+        let within = self.descendants(id);
+        let dependent = self.dependents(id).find(|view| view.id() != id).cloned();
+        let dropped = self.remove(id)?;
+        if let Relation::Partition(partition) = &dropped {
+            self.repartition(&Repartition { table: partition.table, removed: vec![id], ..Repartition::default() })?;
+        }
+        for &partition in &within {
+            self.remove(partition)?;
+        }
+        for object in within.into_iter().chain([id]) {
+            self.access.remove(&object);
+            self.forget_orphaned_comments(object);
+        }
+        self.forget_unused_counters(&dropped);
+        let object = format!("{} {}", dropped.noun(), dropped.name().name);
+        dependent.map_or(Ok(()), |view| Err(still_needed(&object, view.name())))
     }
 
     fn check_roles_exist(&self, mut roles: impl Iterator<Item = RoleId>) -> Result<()> {
@@ -541,7 +612,7 @@ impl Catalog {
             return Err(routine_changed_meanwhile());
         }
         relation.as_table().map_or(Ok(()), |table| table.validate())?;
-        self.relations.insert(relation.id(), relation.clone());
+        self.relations.put(relation);
         Ok(())
     }
 

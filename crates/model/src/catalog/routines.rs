@@ -185,7 +185,8 @@ impl Catalog {
         if !self.has_schema(schema) {
             return Err(no_such_schema(schema));
         }
-        let is_same = |other: &Arc<Routine>| other.name == routine.name && other.input_types().eq(routine.input_types());
+        let is_same =
+            |other: &Arc<Routine>| other.name == routine.name && other.input_types().eq(routine.input_types());
         if self.routines_named(name).any(is_same) {
             let message = format!("function \"{name}\" already exists with same argument types");
             return Err(SqlError::new(SqlState::DUPLICATE_FUNCTION, message));

@@ -49,8 +49,12 @@ impl Interpreter<'_> {
         let routine = &self.callee.routine;
         let error = match routine.language {
             _ if error.context.is_some() => error,
-            model::catalog::Language::Sql => error.context(format!("SQL function {} statement {line}", routine.signature())),
-            model::catalog::Language::PlPgSql => error.context(format!("PL/pgSQL function {} line {line}", routine.signature())),
+            model::catalog::Language::Sql => {
+                error.context(format!("SQL function {} statement {line}", routine.signature()))
+            }
+            model::catalog::Language::PlPgSql => {
+                error.context(format!("PL/pgSQL function {} line {line}", routine.signature()))
+            }
         };
         Exception { error, is_raised }
     }
@@ -125,9 +129,9 @@ impl Interpreter<'_> {
                 (Err(error), Some(table)) => row(sql::column_types(&*evaluator, table).map_err(|_| error)?),
                 (declared, _) => scalar(declared?),
             },
-            Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => {
-                scalar(*self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?)
-            }
+            Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => scalar(
+                *self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?,
+            ),
             Declared::TypeOf(path) => {
                 let (column, table) = path.split_last().expect("a name has a part");
                 let columns = if table.is_empty() { Vec::new() } else { sql::column_types(&*evaluator, table)? };
@@ -140,7 +144,9 @@ impl Interpreter<'_> {
             Declared::AliasForParameter(number) if (1..=self.frame.variables.numbered).contains(number) => {
                 (Content::Alias(number - 1), Vec::new())
             }
-            Declared::AliasForParameter(number) => return Err(SqlError::unsupported(format!("an alias for ${number}"))),
+            Declared::AliasForParameter(number) => {
+                return Err(SqlError::unsupported(format!("an alias for ${number}")));
+            }
         };
         let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
         let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
@@ -167,7 +173,8 @@ impl Interpreter<'_> {
                 return self.steps(body).await;
             }
         }
-        let not_found = || SqlError::new(SqlState::CASE_NOT_FOUND, "case not found").hint("CASE statement is missing ELSE part.");
+        let not_found =
+            || SqlError::new(SqlState::CASE_NOT_FOUND, "case not found").hint("CASE statement is missing ELSE part.");
         self.steps(otherwise.ok_or_else(not_found)?).await
     }
 
@@ -203,7 +210,10 @@ impl Interpreter<'_> {
             Iteration::While(condition) => Remaining::While(Some(condition)),
             Iteration::Range { variable, from, to, by, is_reversed } => {
                 let mut integer = async |expression: &Expression| {
-                    self.value_as(expression, Type::Int4).await?.as_int().ok_or_else(|| null_value("a bound of a FOR loop"))
+                    self.value_as(expression, Type::Int4)
+                        .await?
+                        .as_int()
+                        .ok_or_else(|| null_value("a bound of a FOR loop"))
                 };
                 let next = integer(from).await?;
                 let last = integer(to).await?;
@@ -241,7 +251,9 @@ impl Interpreter<'_> {
         match remaining {
             Remaining::While(None) => {}
             Remaining::While(Some(condition)) => return self.is_true(condition).await,
-            Remaining::Numbers { next, last, step, .. } if (*next - *last).signum() == step.signum() => return Ok(false),
+            Remaining::Numbers { next, last, step, .. } if (*next - *last).signum() == step.signum() => {
+                return Ok(false);
+            }
             Remaining::Numbers { variable, next, step, .. } => {
                 self.frame.put(*variable, Content::Scalar(Expr::Literal(Value::Int(*next), Type::Int4)))?;
                 *next += *step;

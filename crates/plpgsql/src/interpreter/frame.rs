@@ -113,7 +113,9 @@ impl Frame {
             Content::Record(fields) => fields.iter().flatten().map(|(_, value)| value).collect(),
             Content::Alias(_) => Vec::new(),
         };
-        let bytes = bytes_of(exprs.into_iter().filter_map(|it| if let Expr::Literal(value, _) = it { Some(value) } else { None }));
+        let bytes = bytes_of(
+            exprs.into_iter().filter_map(|it| if let Expr::Literal(value, _) = it { Some(value) } else { None }),
+        );
         self.memory.require(self.memory.size() - self.slots[position].bytes + bytes)?;
         self.slots[position].bytes = bytes;
         Arc::make_mut(&mut self.variables).list[position].content = content;
@@ -155,7 +157,8 @@ impl Frame {
             let fields = row.into_iter().map(|(name, value, ty)| (name, Expr::Literal(value, ty)));
             return self.put(position, Content::Record(Some(fields.collect())));
         }
-        let mut values = row.into_iter().map(|(_, value, ty)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
+        let mut values =
+            row.into_iter().map(|(_, value, ty)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
         let Some(position) = record else {
             return targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, context));
         };

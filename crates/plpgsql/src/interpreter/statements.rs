@@ -25,7 +25,9 @@ impl Interpreter<'_> {
                     None => self.assign(target, value).await?,
                 }
             }
-            Statement::Assign { target, index: Some(index), value } => self.assign_element(target, index, value).await?,
+            Statement::Assign { target, index: Some(index), value } => {
+                self.assign_element(target, index, value).await?
+            }
             Statement::Return(returned) => {
                 if let Some(returned) = returned {
                     self.return_value(returned).await?;
@@ -48,7 +50,8 @@ impl Interpreter<'_> {
                 return Err(SqlError::new(SqlState::ASSERT_FAILURE, text.as_deref().unwrap_or("assertion failed")));
             }
             Statement::Perform(query) => {
-                let count = if self.evaluate_here(query).await?.is_some() { 1 } else { self.run(query, 0).await?.count };
+                let count =
+                    if self.evaluate_here(query).await?.is_some() { 1 } else { self.run(query, 0).await?.count };
                 self.note_count(count)?;
             }
             Statement::Run { source, into: Some(into) } => self.run_into(source, into).await?,
@@ -71,7 +74,10 @@ impl Interpreter<'_> {
             Statement::Open { cursor, source } => {
                 let (position, _) = self.frame.find(cursor)?;
                 if self.frame.slots[position].cursor.is_some() {
-                    return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{}\" already in use", cursor[0])));
+                    return Err(SqlError::new(
+                        SqlState::DUPLICATE_CURSOR,
+                        format!("cursor \"{}\" already in use", cursor[0]),
+                    ));
                 }
                 let rows = match source {
                     Some(source) => self.open(source, u64::MAX).await?,
@@ -110,7 +116,8 @@ impl Interpreter<'_> {
         let (array, ty) = self.frame.value(target)?;
         let element = ty.element().ok_or_else(|| SqlError::unsupported(format!("assigning to a subscript of {ty}")))?;
         let value = self.value_as(value, element).await?;
-        let mut elements: Vec<_> = if let Value::Bytes(bytes) = &array { expr::array_elements(bytes, ty).collect() } else { Vec::new() };
+        let mut elements: Vec<_> =
+            if let Value::Bytes(bytes) = &array { expr::array_elements(bytes, ty).collect() } else { Vec::new() };
         // Any other subscript would move the array's lower bound.
         if index < 1 || elements.is_empty() && index > 1 {
             return Err(SqlError::unsupported("an array whose first subscript is not 1"));
@@ -187,7 +194,9 @@ impl Interpreter<'_> {
             target.ok_or_else(|| syntax_error("the argument for an output parameter must be a variable"))
         };
         let targets = reply.output_arguments.iter().map(target).collect::<Result<Vec<_>>>()?;
-        if !targets.is_empty() && let Some(row) = Cursor::of_reply(reply)?.next().await? {
+        if !targets.is_empty()
+            && let Some(row) = Cursor::of_reply(reply)?.next().await?
+        {
             self.assign_row(&targets, row).await?;
         }
         Ok(())
@@ -221,7 +230,8 @@ impl Interpreter<'_> {
 
     fn open_cursor(&mut self, name: &Name) -> Result<&mut Option<Cursor>> {
         let (position, _) = self.frame.find(name)?;
-        let closed = || SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{}\" does not exist", name.join(".")));
+        let closed =
+            || SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{}\" does not exist", name.join(".")));
         Some(&mut self.frame.slots[position].cursor).filter(|cursor| cursor.is_some()).ok_or_else(closed)
     }
 
@@ -248,7 +258,9 @@ impl Interpreter<'_> {
             let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
             let text = self.text(value).await?.ok_or_else(null)?;
             let was_given = match option.as_str() {
-                "errcode" => condition.replace((SqlState::parse(&text).map_or_else(|| state_named(&text), Ok)?, text)).is_some(),
+                "errcode" => {
+                    condition.replace((SqlState::parse(&text).map_or_else(|| state_named(&text), Ok)?, text)).is_some()
+                }
                 "message" => message.replace(text).is_some(),
                 "detail" => detail.replace(text).is_some(),
                 _ => hint.replace(text).is_some(),

@@ -12,7 +12,6 @@ use crate::program::*;
 
 const DEEPEST_NESTING: usize = 64;
 
-
 struct Parser<'a> {
     tokens: Tokens<'a>,
     routine: &'a Routine,
@@ -35,7 +34,11 @@ pub(super) fn program(routine: &Routine) -> Result<Program> {
     let label = parser.label()?;
     let block = parser.block(label)?;
     parser.tokens.eat(";");
-    if parser.tokens.next_word().is_empty() { Ok(Program { block, on_conflict }) } else { Err(parser.tokens.unexpected()) }
+    if parser.tokens.next_word().is_empty() {
+        Ok(Program { block, on_conflict })
+    } else {
+        Err(parser.tokens.unexpected())
+    }
 }
 
 impl Parser<'_> {
@@ -169,7 +172,8 @@ impl Parser<'_> {
     fn jump(&mut self) -> Result<Statement> {
         let continues = self.tokens.identifier()? == "continue";
         let label = (!self.tokens.sees_any(&["when", ";"])).then(|| self.tokens.identifier()).transpose()?;
-        let is_target = |(own, is_loop): &&(Option<String>, bool)| if label.is_some() { *own == label } else { *is_loop };
+        let is_target =
+            |(own, is_loop): &&(Option<String>, bool)| if label.is_some() { *own == label } else { *is_loop };
         if !self.enclosing.iter().rfind(is_target).is_some_and(|(_, is_loop)| *is_loop || !continues) {
             return Err(syntax_error("EXIT or CONTINUE has no loop or block to leave"));
         }

@@ -106,7 +106,8 @@ fn sql_statement(tokens: &mut Tokens) -> Result<Statement> {
     let whole = tokens.until(&[])?;
     let takes_into = !["create", "copy", "alter", "import"].iter().any(|verb| tokens.has_at(start, verb));
     let is_into = |position: &usize| {
-        tokens.has_at(*position, "into") && !["insert", "merge", "."].iter().any(|word| tokens.has_at(position - 1, word))
+        tokens.has_at(*position, "into")
+            && !["insert", "merge", "."].iter().any(|word| tokens.has_at(position - 1, word))
     };
     let Some(clause) = (start + 1..whole.end).find(is_into).filter(|_| takes_into) else {
         return Ok(Statement::Run { source: Source::Static(statement(tokens.text_of(&whole))?), into: None });
@@ -147,7 +148,9 @@ fn return_statement(tokens: &mut Tokens, routine: &Routine) -> Result<Statement>
     let needs_value = routine.returns != Returns::Outputs && (is_next || !routine.returns_set && !is_void);
     let returned = match (needs_value, tokens.sees(";")) {
         (false, true) => None,
-        (false, false) if routine.is_procedure => return Err(syntax_error("RETURN cannot have a parameter in a procedure")),
+        (false, false) if routine.is_procedure => {
+            return Err(syntax_error("RETURN cannot have a parameter in a procedure"));
+        }
         (false, false) => return mismatch("RETURN cannot have a parameter in this function"),
         (true, _) => {
             let span = tokens.until(&[])?;
@@ -165,8 +168,14 @@ pub(super) fn sqlstate(tokens: &mut Tokens) -> Result<SqlState> {
 
 fn raise(tokens: &mut Tokens) -> Result<Raise> {
     use Level::*;
-    let levels =
-        [("debug", Quiet), ("log", Quiet), ("info", Notice), ("notice", Notice), ("warning", Warning), ("exception", Exception)];
+    let levels = [
+        ("debug", Quiet),
+        ("log", Quiet),
+        ("info", Notice),
+        ("notice", Notice),
+        ("warning", Warning),
+        ("exception", Exception),
+    ];
     let level = levels.into_iter().find(|(word, _)| tokens.eat(word)).map_or(Exception, |(_, level)| level);
     let mut raise = Raise { level, condition: None, message: Vec::new(), options: Vec::new() };
     if tokens.next_word().ends_with(['\'', '$']) {
@@ -208,7 +217,9 @@ fn diagnostics(tokens: &mut Tokens) -> Result<Statement> {
             tokens.expect("=")?;
         }
         match tokens.identifier()? {
-            item if is_stacked && STACKED.contains(&item.as_str()) || !is_stacked && item == "row_count" => Ok((target, item)),
+            item if is_stacked && STACKED.contains(&item.as_str()) || !is_stacked && item == "row_count" => {
+                Ok((target, item))
+            }
             item => Err(SqlError::unsupported(format!("the diagnostics item {}, in this place,", item.to_uppercase()))),
         }
     })?;

@@ -76,7 +76,8 @@ impl<'a> Tokens<'a> {
             return Some(quoted.replace("\"\"", "\""));
         }
         let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
-        let is_plain = word.starts_with(is_letter) && word.chars().all(|c| is_letter(c) || c.is_ascii_digit() || c == '$');
+        let is_plain =
+            word.starts_with(is_letter) && word.chars().all(|c| is_letter(c) || c.is_ascii_digit() || c == '$');
         is_plain.then(|| word[..word.floor_char_boundary(expr::MAX_NAME_BYTES)].to_ascii_lowercase())
     }
 

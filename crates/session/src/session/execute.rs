@@ -164,6 +164,9 @@ impl Session {
             };
             self.routines.check_allows(&bound.statement)?;
             pg_settings::order_reads(&mut bound.statement)?;
+            if bound.locks_rows {
+                self.open_transaction().check_may_lock_rows()?;
+            }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
             if called.as_ref().is_some_and(|called| called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
@@ -271,9 +274,17 @@ impl Session {
         let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
-            Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
+            Statement::Write(write)
+                if write.changes.is_empty()
+                    && is_own(write.table.id)
+                    && write.targets.iter().all(|target| is_own(target.table.id)) =>
+            {
+                return Ok(true);
+            }
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Reshape(reshape) => reshape.tag,
+            Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
@@ -285,7 +296,7 @@ impl Session {
         Ok(true)
     }
 
-    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+    pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
         let transaction = self.open_transaction();
@@ -295,6 +306,12 @@ impl Session {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
             }
         }
+        Ok(())
+    }
+
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+        self.take_locks(locks).await?;
+        let transaction = &*self.open_transaction();
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
         if transaction.has_fixed_snapshot() {
             let then = view.snapshot.catalog();

@@ -6,12 +6,17 @@
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
+//! | `keys` | checks unique keys once rows have been written |
+//! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
 mod commit;
 mod environment;
 mod execute;
 mod file_log;
+mod keys;
+mod reorganize;
+mod reshape;
 mod routines;
 mod statements;
 
@@ -20,7 +25,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{Fields, Rows};
+use dispatch::{DrawnValues, Fields, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Type};
@@ -62,6 +67,7 @@ pub struct Session {
     cursors: HashMap<String, Cursor>,
     notices: Vec<SqlError>,
     routines: Routines,
+    drawn: Arc<parking_lot::Mutex<DrawnValues>>,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -133,6 +139,7 @@ impl Session {
             prepared: HashMap::new(),
             cursors: HashMap::new(),
             notices: Vec::new(),
+            drawn: Arc::default(),
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,

@@ -70,10 +70,13 @@ impl Routines {
         if *stands_for_many && any_node(root, &|node| node.exprs().into_iter().any(expr::Expr::is_volatile)) {
             return Err(SqlError::unsupported("a volatile expression in a function that is called for each row"));
         }
-        let is_half_written = |node: &Logical| matches!(node, Logical::Scan(scan) if half_written.contains(&scan.table.id));
+        let is_half_written =
+            |node: &Logical| matches!(node, Logical::Scan(scan) if half_written.contains(&scan.table.id));
         if any_node(root, &is_half_written) {
-            return Err(SqlError::unsupported("reading a table in a volatile function, while its caller writes that table")
-                .hint("Declare the function STABLE."));
+            return Err(SqlError::unsupported(
+                "reading a table in a volatile function, while its caller writes that table",
+            )
+            .hint("Declare the function STABLE."));
         }
         Ok(())
     }
@@ -93,7 +96,9 @@ fn write_of(statement: &Statement) -> Option<&Write> {
 
 fn query_of(statement: &Statement) -> Option<&Query> {
     match statement {
-        Statement::Query(query) | Statement::Write(Write { query, .. }) | Statement::Declare { query, .. } => Some(query),
+        Statement::Query(query) | Statement::Write(Write { query, .. }) | Statement::Declare { query, .. } => {
+            Some(query)
+        }
         Statement::Explain { statement, .. } => query_of(statement),
         _ => None,
     }
@@ -107,7 +112,8 @@ pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
 impl Session {
     /// CALL or DO.
     pub(super) async fn call_procedure(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Reply> {
-        let (Statement::Call(invocation), Some(view)) = self.guard().run(self.resolve(parsed, parameters)).await? else {
+        let (Statement::Call(invocation), Some(view)) = self.guard().run(self.resolve(parsed, parameters)).await?
+        else {
             return Err(SqlError::internal("CALL was bound as another statement"));
         };
         let _bound = self.bound_memory.take();
@@ -156,6 +162,10 @@ impl Session {
             let has_several_rows = |node: &Logical| matches!(node, Logical::Values { rows, .. } if rows.len() > 1);
             if !is_made_once || any_node(&write.query.root, &has_several_rows) {
                 scope.half_written.push(write.table.id);
+                for target in &write.targets {
+                    scope.half_written.push(target.root);
+                    scope.half_written.extend(view.catalog.descendants(target.root));
+                }
             }
         }
         let outcome = match self.arguments(arguments, view).await {
@@ -179,11 +189,13 @@ impl Session {
         let after = self.open_transaction().view().await?;
         let views = |catalog| Catalog::relations(catalog).filter(|relation| relation.query().is_some());
         let means_the_same = view.catalog.routines().eq(after.catalog.routines())
-            && view.catalog.get(write.table.id) == after.catalog.get(write.table.id)
+            && write.targets.iter().all(|target| view.catalog.get(target.root) == after.catalog.get(target.root))
             && views(&view.catalog).all(|it| after.catalog.get(it.id()).is_none_or(|now| now.query() == it.query()));
         if !means_the_same || any_node(&write.query.root, &|node| matches!(node, Logical::Scan(_))) {
-            return Err(SqlError::unsupported("a statement that reads and writes tables, and calls a function that writes")
-                .hint("Call the function in a statement of its own."));
+            return Err(SqlError::unsupported(
+                "a statement that reads and writes tables, and calls a function that writes",
+            )
+            .hint("Call the function in a statement of its own."));
         }
         Ok(after)
     }
@@ -215,7 +227,8 @@ impl Session {
         scope.has_owners_rights |= is_security_definer;
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let has_overrides = owner.is_some() || !settings.is_empty();
-        let overridden = has_overrides.then(|| self.settings_to_change().override_with(settings, owner.map(|it| &**it)));
+        let overridden =
+            has_overrides.then(|| self.settings_to_change().override_with(settings, owner.map(|it| &**it)));
         let context = self.context.clone();
         let outer = std::mem::replace(&mut self.routines.scope, scope);
 
@@ -240,7 +253,8 @@ impl Session {
     pub(super) fn check_routine_bodies(&self, changes: &[CatalogChange]) -> Result<()> {
         for change in changes.iter().filter(|_| self.settings.is_on("check_function_bodies")) {
             match change {
-                CatalogChange::ReplaceRoutine { old, new } if old.body == new.body && old.parameters == new.parameters => {}
+                CatalogChange::ReplaceRoutine { old, new }
+                    if old.body == new.body && old.parameters == new.parameters => {}
                 CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
                     self.routines.runtime.check_syntax(new)?;
                 }
@@ -337,12 +351,22 @@ impl Host for SessionHost<'_> {
         })
     }
 
-    fn run<'a>(&'a mut self, statement: Parsed, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>> {
+    fn run<'a>(
+        &'a mut self,
+        statement: Parsed,
+        parameters: &'a [(Value, Type)],
+        most_rows: u64,
+    ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
         Box::pin(async move { self.session.run_in_routine(&statement, parameters, most_rows).await })
     }
 
-    fn run_text<'a>(&'a mut self, text: &'a str, parameters: &'a [(Value, Type)], most_rows: u64) -> BoxFuture<'a, Result<Reply>> {
+    fn run_text<'a>(
+        &'a mut self,
+        text: &'a str,
+        parameters: &'a [(Value, Type)],
+        most_rows: u64,
+    ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
         let session = &mut *self.session;
         Box::pin(async move {
@@ -382,7 +406,10 @@ impl Host for SessionHost<'_> {
         let session = &mut *self.session;
         Box::pin(async move {
             if !session.routines.scope.may_end_transaction || !session.open_transaction().savepoints.is_empty() {
-                return Err(SqlError::new(SqlState::INVALID_TRANSACTION_TERMINATION, "invalid transaction termination"));
+                return Err(SqlError::new(
+                    SqlState::INVALID_TRANSACTION_TERMINATION,
+                    "invalid transaction termination",
+                ));
             }
             session.guard.check()?;
             match commits {

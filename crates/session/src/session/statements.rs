@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
-use model::catalog::{CatalogChange, Table};
+use dispatch::{
+    Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
+};
+use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, RuleSet, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
@@ -48,7 +50,8 @@ pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
         WriteVerb::Insert => "INSERT",
         WriteVerb::Update => "UPDATE",
         WriteVerb::Delete => "DELETE",
-        WriteVerb::CreateTableAs => "SELECT",
+        WriteVerb::Merge => "MERGE",
+        WriteVerb::Select | WriteVerb::CreateTableAs => "SELECT",
         WriteVerb::Refresh => "REFRESH MATERIALIZED VIEW",
         WriteVerb::CopyIn(_) => "COPY",
     }
@@ -96,6 +99,11 @@ impl Session {
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
             resumption: self.settings.resumption(),
+            sequence_user: SequenceUser {
+                role: self.current_role(),
+                is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
+                drawn: self.drawn.clone(),
+            },
             force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
             record,
@@ -136,9 +144,16 @@ impl Session {
             Statement::Write(write) => Ok(self.write(write, view).await?.0),
             Statement::Define { tag, changes } => {
                 self.check_routine_bodies(&changes)?;
+                self.confirm_keys_before(&changes).await?;
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
+            Statement::Reshape(mut reshape) => {
+                self.change_catalog(&view, std::mem::take(&mut reshape.changes))?;
+                drop(view);
+                Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
+            }
+            Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
             Statement::Explain { statement, analyze, costs, rules } => {
                 self.explain(*statement, analyze, costs, rules, view).await
             }
@@ -182,15 +197,17 @@ impl Session {
         done("CLUSTER")
     }
 
-    fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
+    pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
         let memory = self.bound_memory.clone();
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
-        let Write { verb, table, changes, query, returning } = write;
+    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+        let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
-        let dispatch = self.dispatch(query, view);
+        let mut dispatch = self.dispatch(query, view);
+        // The rows must outlast a primary while their keys are checked.
+        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
         let mut finished = dispatch.run(&Delivery::Keep, None).await?;
         let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
         let (outcome, count) = if returning {
@@ -204,7 +221,15 @@ impl Session {
         drop(dispatch);
         let mut written = Written::default();
         written.add(&finished, count);
-        self.open_transaction().record_write(&written, table.storages().collect(), count);
+        for target in &targets {
+            let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
+            let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
+            let changed = inserted.max(deleted) / u64::from(copies);
+            self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
+            if Box::pin(self.check_keys(target, &written, changed)).await? {
+                finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
+            }
+        }
         Ok((outcome, finished))
     }
 
@@ -216,7 +241,7 @@ impl Session {
         input: Input,
         client: &mut impl CopySource,
     ) -> Result<u64> {
-        let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, .. } = write else {
+        let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, targets, .. } = write else {
             return Err(SqlError::internal("only a COPY is a load"));
         };
         self.change_catalog(&view, changes)?;
@@ -226,7 +251,7 @@ impl Session {
             dispatch.view.is_mirrored = true;
             round_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         }
-        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes };
+        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes, partitions: 0.into() };
         let written = if copy.origin == CopyOrigin::Client {
             self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
             load.read_client(client).await?
@@ -239,6 +264,9 @@ impl Session {
             self.settle_rejects(policy, &written)?;
         }
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
+        for target in &targets {
+            Box::pin(self.check_keys(target, &written, written.rows)).await?;
+        }
         Ok(written.rows)
     }
 
@@ -351,6 +379,7 @@ impl Session {
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.prepared.clear();
                 self.cursors.clear();
+                self.drawn = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
@@ -432,7 +461,9 @@ impl Session {
 
     async fn set_identity(&mut self, setting: &str, name: Option<&str>, local: bool) -> Result<()> {
         if self.routines.scope.has_owners_rights {
-            return Err(SqlError::denied(format!("cannot set parameter \"{setting}\" within security-definer function")));
+            return Err(SqlError::denied(format!(
+                "cannot set parameter \"{setting}\" within security-definer function"
+            )));
         }
         let view = self.open_transaction().view().await?;
         let identity = match setting {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Definition, Relation, Table, no_such_schema};
+use model::catalog::{CatalogChange, Definition, ForeignKey, Relation, Table, no_such_schema};
 use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -34,8 +34,9 @@ impl Binder<'_> {
                     routines.extend(members.map(|routine| routine.id));
                     schemas.push(spelling);
                 }
-                ObjectKind::Table | ObjectKind::View | ObjectKind::MaterializedView
- if let Some(relation) = self.find_relation(name)? => {
+                _ if kind != ObjectKind::Schema
+                    && let Some(relation) = self.find_relation(name)? =>
+                {
                     if relation.noun() != kind.noun() {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
@@ -66,6 +67,7 @@ impl Binder<'_> {
             ObjectKind::Table => "DROP TABLE",
             ObjectKind::View => "DROP VIEW",
             ObjectKind::MaterializedView => "DROP MATERIALIZED VIEW",
+            ObjectKind::Sequence => "DROP SEQUENCE",
             ObjectKind::Schema => "DROP SCHEMA",
         }))
     }
@@ -77,7 +79,9 @@ impl Binder<'_> {
             return Ok(());
         }
         names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
-        let depends = |relation: &&Relation| relation.query().is_some_and(|query| query.schemas().any(|id| dropped.contains(&id)));
+        let depends = |relation: &&Relation| {
+            relation.query().is_some_and(|query| query.schemas().any(|id| dropped.contains(&id)))
+        };
         let views: Vec<_> = self.catalog.relations().filter(depends).cloned().collect();
         for view in &views {
             self.cascade_to(&format!("view {}", view.name().name), cascade)?;
@@ -99,6 +103,12 @@ impl Binder<'_> {
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
         let named: HashSet<_> = pending.iter().copied().collect();
+        // A partition goes with whatever it is in.
+        let goes_with_another = |id: ObjectId| {
+            self.catalog.partition(id).is_some_and(|partition| named.contains(&partition.table))
+                || self.catalog.ancestors(id).iter().any(|ancestor| named.contains(ancestor))
+        };
+        pending.retain(|id| !goes_with_another(*id));
         let mut dropped = HashSet::new();
         while let Some(&id) = pending.last() {
             let dependent = self.catalog.dependents(id).find(|view| cascade || named.contains(&view.id())).cloned();
@@ -120,22 +130,61 @@ impl Binder<'_> {
                     pending.push(view.id());
                 }
                 None => {
-                    if self.catalog.get(id).is_some() {
+                    pending.pop();
+                    if let Some(relation) = self.catalog.get(id) {
+                        pending.extend(relation.owned_sequences().iter().map(|owned| owned.sequence));
+                        dropped.extend(self.catalog.descendants(id));
                         self.change(CatalogChange::Drop(id))?;
                         dropped.insert(id);
                     }
-                    pending.pop();
                 }
             }
         }
         self.drop_routines_returning(&dropped, cascade)?;
-        self.drop_expressions_naming(&dropped, cascade)
+        self.drop_expressions_naming(&dropped, cascade)?;
+        self.drop_foreign_keys(|foreign| dropped.contains(&foreign.table), None, cascade)?;
+        self.disown_sequences(&dropped)
+    }
+
+    /// Drops the chosen foreign keys of all tables but one.
+    pub(super) fn drop_foreign_keys(
+        &mut self,
+        is_chosen: impl Fn(&ForeignKey) -> bool,
+        except: Option<ObjectId>,
+        cascade: bool,
+    ) -> Result<()> {
+        let has_some = |table: &&Arc<Table>| Some(table.id) != except && table.foreign_keys.iter().any(&is_chosen);
+        for old in self.catalog.tables().filter(has_some).cloned().collect::<Vec<_>>() {
+            self.cascade_to(&format!("a foreign key of table {}", old.name.name), cascade)?;
+            let mut new = Table::clone(&old);
+            new.foreign_keys.retain(|foreign| !is_chosen(foreign));
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(())
+    }
+
+    fn disown_sequences(&mut self, dropped: &HashSet<ObjectId>) -> Result<()> {
+        let owns_some = |table: &&Arc<Table>| table.sequences.iter().any(|owned| dropped.contains(&owned.sequence));
+        for old in self.catalog.tables().filter(owns_some).cloned().collect::<Vec<_>>() {
+            let mut new = Table::clone(&old);
+            if new.sequences.extract_if(.., |owned| dropped.contains(&owned.sequence)).any(|it| it.identity.is_some()) {
+                let message =
+                    format!("cannot drop a sequence that an identity column of table {} requires", old.name.name);
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
+            }
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(())
     }
 
     /// A default or a check depends on a function that it calls, and on a relation or schema that it names as a `regclass` or `regnamespace`.
     pub(super) fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
         let depends = |definition: &Definition| {
-            definition.relations().chain(definition.schemas()).chain(definition.routines()).any(|id| dropped.contains(&id))
+            definition
+                .relations()
+                .chain(definition.schemas())
+                .chain(definition.routines())
+                .any(|id| dropped.contains(&id))
         };
         let has_dependents = |table: &&Arc<Table>| {
             let defaults = table.columns.iter().flat_map(|column| &column.default);

@@ -41,7 +41,8 @@ impl Binder<'_> {
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let materialized = Some(Materialized { query, is_populated: *with_data });
-        let table = Table { materialized, ..self.table_from_elements(name, &fields.iter().map(column).collect::<Vec<_>>())? };
+        let table =
+            Table { materialized, ..self.table_from_elements(name, &fields.iter().map(column).collect::<Vec<_>>())? };
         let table = self.create(table, create.distribution.as_ref(), Distribution::Random)?;
         if *with_data { self.fill(table, WriteVerb::CreateTableAs) } else { Ok(self.defined(TAG)) }
     }
@@ -61,7 +62,8 @@ impl Binder<'_> {
 
     /// The query reads with the rights of the owner, as a view does.
     fn fill(&mut self, table: Arc<Table>, verb: WriteVerb) -> Result<Statement> {
-        let query = table.materialized.as_ref().ok_or_else(|| wrong_kind(&table.name, "materialized view"))?.query.clone();
+        let query =
+            table.materialized.as_ref().ok_or_else(|| wrong_kind(&table.name, "materialized view"))?.query.clone();
         let view = View { id: table.id, name: table.name.clone(), columns: table.columns.clone(), query };
         let (plan, fields) = self.expand_view(&Arc::new(view))?;
         // A function runs with the caller's rights, which its author must not get by way of a REFRESH.

@@ -19,6 +19,8 @@ impl Binder<'_> {
             self.require_member_of(owner)?;
             self.require_on_schema(owner, schema, Privileges::CREATE)?;
         }
+        let sequences = self.catalog.get(relation).map(|it| it.owned_sequences().to_vec()).unwrap_or_default();
+        sequences.iter().try_for_each(|owned| self.give(owned.sequence, owner))?;
         self.give(relation, owner)
     }
 
@@ -59,7 +61,8 @@ impl Binder<'_> {
         };
         self.drop_relations(self.catalog.relations().filter(is_dropped).map(Relation::id).collect(), cascade)?;
         let routines = self.catalog.routines();
-        let routines = routines.filter(|it| self.is_owned_by(it.id, &roles) || cascade && schemas.contains(&it.name.schema));
+        let routines =
+            routines.filter(|it| self.is_owned_by(it.id, &roles) || cascade && schemas.contains(&it.name.schema));
         self.drop_routines(&routines.map(|routine| routine.id).collect(), cascade)?;
         self.drop_schemas(schemas, cascade)?;
 

@@ -30,7 +30,10 @@ impl Binder<'_> {
     pub fn create_routine(&mut self, create: &CreateRoutine) -> Result<Statement> {
         if create.body.len() > LONGEST_BODY_BYTES || create.parameters.len() > MOST_PARAMETERS {
             let limits = format!("{MOST_PARAMETERS} parameters and a body of {LONGEST_BODY_BYTES} bytes");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a function may have at most {limits}")));
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                format!("a function may have at most {limits}"),
+            ));
         }
         let name = self.place(&create.name, false)?;
         refuse(name.is_temporary(), "a temporary function")?;
@@ -77,14 +80,17 @@ impl Binder<'_> {
         let mut parameters: Vec<Parameter> = Vec::new();
         for ParameterDefinition { name, ty, mode, default } in &create.parameters {
             let ty = self.signature_type(ty)?;
-            let mut new = Parameter { name: name.clone(), ty, mode: *mode, is_optional: default.is_some(), default: None };
+            let mut new =
+                Parameter { name: name.clone(), ty, mode: *mode, is_optional: default.is_some(), default: None };
             let clashes = |old: &Parameter| old.is_input() && new.is_input() || old.is_output() && new.is_output();
             if !name.is_empty() && parameters.iter().any(|old| old.name == *name && clashes(old)) {
                 return Err(invalid(format!("parameter name \"{name}\" used more than once")));
             }
             let is_passed = new.is_input() || create.is_procedure;
             match (default, ty) {
-                (Some(_), _) if !new.is_input() => return Err(invalid("only input parameters can have default values")),
+                (Some(_), _) if !new.is_input() => {
+                    return Err(invalid("only input parameters can have default values"));
+                }
                 (Some(ast::Expr::Literal(ast::Literal::Null)), _) => {}
                 (Some(default), SignatureType::Exact(ty)) => {
                     new.default = self.define_default(&as_column(&new, ty), Some(default))?;
@@ -148,7 +154,8 @@ impl Binder<'_> {
             WrittenType::OfColumn(name) => {
                 let (column, table) = name.split_last().ok_or_else(|| syntax_error("improper %TYPE reference"))?;
                 let relation = self.find_relation(table)?.ok_or_else(|| no_such_relation(table))?;
-                let missing = || SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
+                let missing =
+                    || SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
                 relation.columns().iter().find(|it| it.name == *column).ok_or_else(missing)?.ty
             }
         };
@@ -193,7 +200,8 @@ impl Binder<'_> {
             spelling = format!("{name}({})", inputs().join(", "));
         }
         found.sort_by_key(|(_, place)| *place);
-        let mut visible = found.into_iter().map(|(it, _)| it).unique_by(|it| it.input_types().map(|ty| ty.oid()).collect_vec());
+        let mut visible =
+            found.into_iter().map(|(it, _)| it).unique_by(|it| it.input_types().map(|ty| ty.oid()).collect_vec());
         let noun = sought.noun();
         match (visible.next(), visible.next()) {
             (None, _) => Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("{noun} {spelling} does not exist"))),

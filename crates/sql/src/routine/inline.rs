@@ -53,7 +53,9 @@ fn as_expression(rows: &Rows) -> Option<Expr> {
     while let Logical::Project { input, exprs } = plan {
         let definition = |part: &Expr| exprs.iter().find(|(column, _)| part.as_column() == Some(*column));
         let mut volatile = Vec::new();
-        value.visit(&mut |part| volatile.extend(definition(part).filter(|(_, it)| it.is_volatile()).map(|(it, _)| it.id)));
+        value.visit(&mut |part| {
+            volatile.extend(definition(part).filter(|(_, it)| it.is_volatile()).map(|(it, _)| it.id))
+        });
         if !volatile.iter().all_unique() {
             return None;
         }

@@ -7,12 +7,12 @@ use itertools::Itertools;
 use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
 
+use crate::Environment;
 use crate::binder::{Binder, Parameters};
 use crate::invocation::Callee;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
-use crate::Environment;
 
 pub(super) enum Resolved {
     BuiltIn(Expr),
@@ -151,7 +151,9 @@ fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result
     expr::keep_best_overloads(&mut candidates, types, Candidate::wanted);
     if candidates.len() > 1 {
         let message = format!("function {name}({}) is not unique", types.iter().join(", "));
-        return Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message).hint("You might need to add explicit type casts."));
+        return Err(
+            SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message).hint("You might need to add explicit type casts.")
+        );
     }
     Ok(candidates.pop())
 }
@@ -160,13 +162,17 @@ fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
     let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(Expr::ty).collect() } else { Vec::new() };
     let pairs = || types.iter().zip(&taken);
-    if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count() == types.len() {
+    if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count()
+        == types.len()
+    {
         return Ok(false);
     }
     let built_in_matches = pairs().filter(|(ty, taken)| is_exact(**ty, **taken)).count();
     match candidate.exact_matches(types).cmp(&built_in_matches) {
-        std::cmp::Ordering::Equal => Err(SqlError::unsupported(format!("choosing between a built-in {name} and a user's"))
-            .hint("Cast the arguments, or write the schema of the user's function.")),
+        std::cmp::Ordering::Equal => {
+            Err(SqlError::unsupported(format!("choosing between a built-in {name} and a user's"))
+                .hint("Cast the arguments, or write the schema of the user's function."))
+        }
         order => Ok(order.is_gt()),
     }
 }
@@ -224,13 +230,18 @@ impl Binder<'_> {
         let call = self.pass_arguments(&best, values)?;
         if let Some(recorder) = &mut self.recorder {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));
-            let casts = wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
+            let casts =
+                wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
             recorder.routines.insert(name.as_ptr(), (routine.id, casts.collect()));
         }
         Ok(Resolved::Routine(Call { is_made_once: self.calls.made_once.contains(&name.as_ptr()), ..call }))
     }
 
-    fn pass_arguments(&mut self, Candidate { routine, positions, element, .. }: &Candidate, values: Vec<Expr>) -> Result<Call> {
+    fn pass_arguments(
+        &mut self,
+        Candidate { routine, positions, element, .. }: &Candidate,
+        values: Vec<Expr>,
+    ) -> Result<Call> {
         let mut values: Vec<_> = values.into_iter().map(Some).collect();
         let mut arguments = Vec::new();
         let mut output_arguments = Vec::new();

@@ -77,7 +77,8 @@ impl Binder<'_> {
         let value_name = alias.map_or(own_name, |alias| &alias.name);
         let (plan, columns, mut names) = match self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))? {
             lookup::Resolved::BuiltIn(value) => {
-                let (plan, columns) = self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
+                let (plan, columns) =
+                    self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
                 (plan, columns, vec![value_name.to_owned()])
             }
             lookup::Resolved::Routine(call) => {

@@ -40,7 +40,7 @@ pub(super) fn in_query(query: &Query, found: &mut Names) {
             [] => {}
             [first, ..] => in_item(first, found),
         },
-        Body::SetOperations(..) => {}
+        Body::SetOperations(..) | Body::Write(_) => {}
     }
 }
 

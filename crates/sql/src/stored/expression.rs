@@ -307,7 +307,8 @@ impl Writer {
     pub fn function(&mut self, name: &str, args: &[Expr]) -> Result<()> {
         if let Some((routine, casts)) = self.recorded.routines.get(&name.as_ptr()).cloned() {
             self.term(Term::Routine(routine));
-            return self.between("(", ")", |w| w.list(args.iter().zip(casts), ", ", |w, (arg, ty)| w.argument(arg, ty)));
+            return self
+                .between("(", ")", |w| w.list(args.iter().zip(casts), ", ", |w, (arg, ty)| w.argument(arg, ty)));
         }
         match (name, args) {
             ("current_date" | "current_timestamp" | "localtime" | "localtimestamp", [])

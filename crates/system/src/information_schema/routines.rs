@@ -16,7 +16,8 @@ fn routines(snapshot: &Snapshot) -> impl Iterator<Item = &Routine> {
 }
 
 fn parameters(snapshot: &Snapshot) -> impl Iterator<Item = (&Routine, &Parameter, u32)> {
-    routines(snapshot).flat_map(|routine| routine.parameters.iter().zip(1..).map(move |(it, number)| (routine, it, number)))
+    routines(snapshot)
+        .flat_map(|routine| routine.parameters.iter().zip(1..).map(move |(it, number)| (routine, it, number)))
 }
 
 fn data_type(snapshot: &Snapshot, oid: u32) -> Option<String> {

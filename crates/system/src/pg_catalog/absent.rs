@@ -45,19 +45,12 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_foreign_table(3118) {
             ftrelid: Oid, ftserver: Oid, ftoptions: TEXT_ARRAY,
         }
-        pg_catalog.pg_inherits(2611) {
-            inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
-        }
         pg_catalog.pg_opclass(2616) {
             oid: Oid, opcmethod: Oid, opcname: Name, opcnamespace: Oid, opcowner: Oid, opcfamily: Oid, opcintype: Oid,
             opcdefault: Bool, opckeytype: Oid,
         }
         pg_catalog.pg_opfamily(2753) {
             oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
-        }
-        pg_catalog.pg_partitioned_table(3350) {
-            partrelid: Oid, partstrat: InternalChar, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
-            partclass: OidVector, partcollation: OidVector, partexprs: NodeTree,
         }
         pg_catalog.pg_policies(12018) {
             schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: NAME_ARRAY, cmd: Text,
@@ -83,15 +76,6 @@ pub const MODULE: Module<Snapshot> = Module {
         }
         pg_catalog.pg_rules(12023) {
             schemaname: Name, tablename: Name, rulename: Name, definition: Text,
-        }
-        pg_catalog.pg_sequence(2224) {
-            seqrelid: Oid, seqtypid: Oid, seqstart: Int8, seqincrement: Int8, seqmax: Int8, seqmin: Int8,
-            seqcache: Int8, seqcycle: Bool,
-        }
-        pg_catalog.pg_sequences(12048) {
-            schemaname: Name, sequencename: Name, sequenceowner: Name, data_type: Reg(Registry::Type),
-            start_value: Int8, min_value: Int8, max_value: Int8, increment_by: Int8, cycle: Bool, cache_size: Int8,
-            last_value: Int8,
         }
         pg_catalog.pg_statistic_ext(3381) {
             oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,

@@ -4,19 +4,23 @@
 
 mod absent;
 mod comments;
+mod constraints;
 mod database;
 mod definitions;
 mod indexes;
 mod names;
 mod object_names;
+mod partitions;
 mod privileges;
 mod relations;
 mod roles;
 mod routine_sql;
 mod routines;
+mod sequences;
 mod types;
 
-pub(crate) use definitions::{check_clause, expression, view_definition};
+pub(crate) use constraints::{check_clause, referenced_key};
+pub(crate) use definitions::{expression, view_definition};
 pub(crate) use routine_sql::default as parameter_default;
 pub(crate) use routines::result_type;
 pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
@@ -26,14 +30,17 @@ use crate::{Module, Snapshot};
 pub(crate) const MODULES: &[Module<Snapshot>] = &[
     absent::MODULE,
     comments::MODULE,
+    constraints::MODULE,
     database::MODULE,
     definitions::MODULE,
     indexes::MODULE,
     object_names::MODULE,
+    partitions::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,
     routines::MODULE,
+    sequences::MODULE,
     types::MODULE,
 ];
 

@@ -3,7 +3,7 @@
 //! Invariant: a name that is spelled here finds the same object when the same session reads it back.
 
 use expr::quote_identifier;
-use model::catalog::{self, SignatureType, Privileges, QualifiedName, Relation, no_such_schema};
+use model::catalog::{self, Privileges, QualifiedName, Relation, SignatureType, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
 
 use super::{in_signature, spell_type_with_oid};
@@ -84,6 +84,16 @@ impl Snapshot {
         }
     }
 
+    fn find_index(&self, parts: &[String]) -> Option<ObjectId> {
+        let (name, qualifiers) = parts.split_last()?;
+        let within = |schema: &str| {
+            let table =
+                self.catalog.table_of_index(&QualifiedName { schema: schema.to_owned(), name: name.clone() })?;
+            Some(table.indexes.iter().find(|index| index.name == *name)?.id)
+        };
+        qualifiers.last().map_or_else(|| self.search_path(true).find_map(within), |schema| within(schema))
+    }
+
     fn find_row_type(&self, text: &str) -> Option<RowType<'_>> {
         let element = text.trim_end().strip_suffix("[]");
         let relation = self.find_relation(&split(element.unwrap_or(text)).ok()?).ok()??;
@@ -142,7 +152,7 @@ impl Snapshot {
         let (name, found) = match registry {
             Registry::Class => {
                 let parts = split(text)?;
-                (parts.join("."), self.find_relation(&parts)?.map(Relation::id))
+                (parts.join("."), self.find_relation(&parts)?.map(Relation::id).or_else(|| self.find_index(&parts)))
             }
             Registry::Namespace => simple(text).map(|name| (name.clone(), self.schema_id(&name)))?,
             Registry::Role => {

@@ -47,9 +47,11 @@ pub const MODULE: Module<Snapshot> = Module {
             let is_visible = |_| snapshot.row_type(oid).is_none_or(|row| row.is_visible(snapshot));
             Ok(spell_type_with_oid(snapshot, oid, None).map(is_visible).into_value())
         }),
-        function("pg_function_is_visible", &[Oid], Bool, |snapshot, args| match snapshot.catalog.routine(args.object(0)) {
-            Some(routine) => Ok(snapshot.is_routine_visible(routine).into_value()),
-            None => is_routine(snapshot, args),
+        function("pg_function_is_visible", &[Oid], Bool, |snapshot, args| {
+            match snapshot.catalog.routine(args.object(0)) {
+                Some(routine) => Ok(snapshot.is_routine_visible(routine).into_value()),
+                None => is_routine(snapshot, args),
+            }
         }),
         // All of these are in `pg_catalog`, which is always searched.
         function("pg_operator_is_visible", &[Oid], Bool, is_routine),

@@ -1,19 +1,21 @@
-//! Schemas, tables, views, and their columns and constraints.
+//! Schemas, tables, views and their columns.
 
 use std::borrow::Cow;
 
 use expr::{Coercion, Expr};
-use model::catalog::{CheckConstraint, Distribution, Index, Relation, TableColumn};
+use model::catalog::{Distribution, Identity, Index, Relation, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
+use super::constraints::PG_CONSTRAINT;
 use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
+use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::routines::PG_PROC;
 use super::types::Traits;
-use crate::listing::is_table;
+use crate::listing::{is_table, is_view};
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
-use crate::snapshot::{checks, columns, is_temp_schema};
+use crate::snapshot::{columns, is_temp_schema};
 use crate::{Module, NULL, Snapshot, array, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -24,7 +26,6 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_CLASS,
         PG_ATTRIBUTE,
         PG_ATTRDEF,
-        PG_CONSTRAINT,
         PG_REWRITE,
         PG_DEPEND,
         PG_TABLES,
@@ -61,8 +62,9 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relowner: Oid = snapshot.owner(relation.id()),
         relam: Oid = match relation {
             _ if index.is_some() => INDEX_ACCESS_METHOD,
-            Relation::Table(_) => TABLE_ACCESS_METHOD,
-            Relation::View(_) => NO_OID,
+            _ if is_partitioned(snapshot, relation) => NO_OID,
+            Relation::Table(_) | Relation::Partition(_) => TABLE_ACCESS_METHOD,
+            _ => NO_OID,
         },
         relfilenode: Oid = NO_OID,
         reltablespace: Oid = NO_OID,
@@ -78,32 +80,35 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = match is_table(relation) {
+        relkind: InternalChar = match relation {
             _ if index.is_some() => 'i',
             _ if relation.is_materialized_view() => 'm',
-            true => 'r',
-            false => 'v',
+            Relation::Sequence(_) => 'S',
+            _ if is_partitioned(snapshot, relation) => 'p',
+            _ if is_table(relation) => 'r',
+            _ => 'v',
         },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
             (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
-            (Relation::View(view), None) => view.columns.len(),
+            (Relation::Partition(partition), None) => partition.columns.last().map_or(0, |last| last.number.0.into()),
+            (_, None) => relation.columns().len(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
-        relhasrules: Bool = !is_table(relation) || relation.is_materialized_view() && index.is_none(),
+        relhasrules: Bool = is_view(relation) || relation.is_materialized_view() && index.is_none(),
         relhastriggers: Bool = false,
-        relhassubclass: Bool = false,
+        relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = index.is_some() || is_populated(relation),
-        relreplident: InternalChar = if relation.as_table().is_some() && index.is_none() { 'd' } else { 'n' },
-        relispartition: Bool = false,
+        relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
+        relispartition: Bool = relation.as_partition().is_some(),
         relrewrite: Oid = NO_OID,
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
         relacl: ACL = snapshot.acl(relation.id()).filter(|_| index.is_none()),
         reloptions: TEXT_ARRAY = NULL,
-        relpartbound: NodeTree = NULL,
+        relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );
 
@@ -117,7 +122,8 @@ fn modifier(column: &TableColumn) -> i32 {
 
 /// A relation's columns, with a placeholder for each that was dropped, which has no type.
 fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, TableColumn>)> {
-    let count = relation.as_table().map_or(relation.columns().len() as u16, |table| table.next_column.0 - 1);
+    let last = relation.columns().last().map_or(0, |column| column.number.0);
+    let count = relation.as_table().map_or(last, |table| table.next_column.0 - 1);
     let mut live = relation.columns().iter().peekable();
     (1..=count).map(ColumnNumber).map(move |number| {
         let dropped = || TableColumn {
@@ -172,11 +178,15 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attnotnull: Bool = column.not_null,
         atthasdef: Bool = column.default.is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
-        attidentity: InternalChar = "",
+        attidentity: InternalChar = match relation.as_table().and_then(|table| table.identity(column.number)) {
+            Some((_, Identity::Always)) => "a",
+            Some((_, Identity::ByDefault)) => "d",
+            None => "",
+        },
         attgenerated: InternalChar = "",
         attisdropped: Bool = is_dropped(column),
-        attislocal: Bool = true,
-        attinhcount: Int4 = 0,
+        attislocal: Bool = relation.as_partition().is_none(),
+        attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
         attcollation: Oid = Traits::of(column.ty).collation,
         attacl: ACL = NULL,
         attoptions: TEXT_ARRAY = NULL,
@@ -199,43 +209,6 @@ const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
     }
 );
 
-fn checked_columns(table: &Relation, check: &CheckConstraint) -> Option<Value> {
-    let numbers = table.columns().iter().map(|column| column.number);
-    let mut used = numbers.filter(|number| check.condition.checks_column(*number)).peekable();
-    used.peek().is_some().then(|| array(Type::INT2_ARRAY, used))
-}
-
-pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
-    for (table, check) in checks(snapshot.catalog.relations()) => {
-        oid: Oid = check.id,
-        conname: Name = &check.name,
-        connamespace: Oid = snapshot.schema_of(table),
-        contype: InternalChar = 'c',
-        condeferrable: Bool = false,
-        condeferred: Bool = false,
-        convalidated: Bool = true,
-        conrelid: Oid = table.id(),
-        contypid: Oid = NO_OID,
-        conindid: Oid = NO_OID,
-        conparentid: Oid = NO_OID,
-        confrelid: Oid = NO_OID,
-        confupdtype: InternalChar = ' ',
-        confdeltype: InternalChar = ' ',
-        confmatchtype: InternalChar = ' ',
-        conislocal: Bool = true,
-        coninhcount: Int4 = 0,
-        connoinherit: Bool = false,
-        conkey: INT2_ARRAY = checked_columns(table, check),
-        confkey: INT2_ARRAY = NULL,
-        conpfeqop: OID_ARRAY = NULL,
-        conppeqop: OID_ARRAY = NULL,
-        conffeqop: OID_ARRAY = NULL,
-        confdelsetcols: INT2_ARRAY = NULL,
-        conexclop: OID_ARRAY = NULL,
-        conbin: NodeTree = expression(snapshot, table, &check.condition, false),
-    }
-);
-
 /// To PostgreSQL a view is a table with a rule, and it is the rule that depends on what the view reads.
 const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
     for view in snapshot.catalog.relations().filter(|relation| relation.query().is_some()) => {
@@ -250,25 +223,29 @@ const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
     }
 );
 
-/// An object, by the catalog that lists it and its oid there.
-type Address = (ObjectId, Option<ObjectId>);
+/// An object, by the catalog that lists it and its oid there; and the number of one of its columns, or zero.
+type Address = (ObjectId, Option<ObjectId>, u16);
 
 /// Each is a dependent, what it depends on, and how.
 fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Address, char)> {
-    let class = |id| (PG_CLASS.heading.id, Some(id));
+    let class = |id| (PG_CLASS.heading.id, Some(id), 0);
     let own = class(relation.id());
-    let rule = (PG_REWRITE.heading.id, Some(relation.id()));
-    let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation)), 'n')];
-    found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
+    let rule = (PG_REWRITE.heading.id, Some(relation.id()), 0);
+    let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation), 0), 'n')];
+    found.extend(relation.constraints().map(|it| ((PG_CONSTRAINT.heading.id, Some(it.id()), 0), own, 'a')));
+    for owned in relation.owned_sequences() {
+        let kind = if owned.identity.is_some() { 'i' } else { 'a' };
+        found.push((class(owned.sequence), (own.0, own.1, owned.column.0), kind));
+    }
     let caller = if relation.query().is_some() { rule } else { own };
-    found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id)), 'n')));
+    found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id), 0), 'n')));
     if let Some(query) = relation.query() {
         found.push((rule, own, 'i'));
         found.extend(query.relations().map(|id| (rule, class(id), 'n')));
         // As in PostgreSQL, nothing is recorded for the system's own schemas.
         let named: Vec<_> = query.schemas().collect();
         let schemas = snapshot.catalog.schemas().filter(|(_, id)| named.contains(id));
-        found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id)), 'n')));
+        found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id), 0), 'n')));
     }
     found
 }
@@ -280,7 +257,7 @@ const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
         objsubid: Int4 = 0,
         refclassid: Oid = referenced.0,
         refobjid: Oid = referenced.1,
-        refobjsubid: Int4 = 0,
+        refobjsubid: Int4 = referenced.2,
         deptype: InternalChar = kind,
     }
 );
@@ -299,7 +276,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
 );
 
 const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
-    for view in snapshot.relations().filter(|relation| !is_table(relation)) => {
+    for view in snapshot.relations().filter(|relation| is_view(relation)) => {
         schemaname: Name = &view.name().schema,
         viewname: Name = &view.name().name,
         viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
@@ -350,8 +327,8 @@ const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(121
 
 /// As in Greenplum 6 and 7.
 const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_policy(7142), |snapshot|
-    for table in snapshot.catalog.tables() => {
-        localoid: Oid = table.id,
+    for (id, table) in snapshot.catalog.relations().filter_map(|it| Some((it.id(), snapshot.catalog.root_table(it.id())?))) => {
+        localoid: Oid = *id,
         policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
         numsegments: Int4 = table.segments,
         distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),

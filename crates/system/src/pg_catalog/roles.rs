@@ -115,6 +115,7 @@ const PG_DEFAULT_ACL: System = relation!(pg_catalog.pg_default_acl(826), |snapsh
         defaclobjtype: InternalChar = match scope.class {
             ObjectClass::Schema => 'n',
             ObjectClass::Routine => 'f',
+            ObjectClass::Sequence => 'S',
             _ => 'r',
         },
         defaclacl: ACL = array(Type::ACL, grants.items(scope.creator, snapshot.catalog.roles())),

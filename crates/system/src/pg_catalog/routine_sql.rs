@@ -58,7 +58,8 @@ pub fn result(snapshot: &Snapshot, routine: &Routine) -> Option<String> {
 pub fn definition(snapshot: &Snapshot, routine: &Routine) -> String {
     let Routine { name, body, .. } = routine;
     let parameters = parameters(snapshot, routine, Listed::WithDefaults);
-    let mut lines = vec![format!("CREATE OR REPLACE {} {}({parameters})", routine.noun().to_uppercase(), spell_name(name, false))];
+    let mut lines =
+        vec![format!("CREATE OR REPLACE {} {}({parameters})", routine.noun().to_uppercase(), spell_name(name, false))];
     lines.extend(result(snapshot, routine).map(|result| format!(" RETURNS {result}")));
     lines.push(format!(" LANGUAGE {}", if routine.language == Language::Sql { "sql" } else { "plpgsql" }));
     let properties = [
@@ -70,7 +71,11 @@ pub fn definition(snapshot: &Snapshot, routine: &Routine) -> String {
     let properties: String = properties.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect();
     lines.extend(Some(properties).filter(|properties| !properties.is_empty()));
     for (name, value) in &routine.settings {
-        let items = if name == "search_path" { value.split(',').map(|it| it.trim().trim_matches('"')).collect() } else { vec![&**value] };
+        let items = if name == "search_path" {
+            value.split(',').map(|it| it.trim().trim_matches('"')).collect()
+        } else {
+            vec![&**value]
+        };
         let literals: Vec<_> = items.into_iter().map(|item| format!("'{}'", item.replace('\'', "''"))).collect();
         lines.push(format!(" SET {name} TO {}", literals.join(", ")));
     }

@@ -224,3 +224,32 @@ SET statement_timeout = 300;
 DO $$ BEGIN LOOP BEGIN PERFORM 1; EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP; END $$;
 SET statement_timeout = '120s';
 SELECT count(*) FROM log;
+
+-- Keys, sequences, MERGE and partitions, as a night's load uses them.
+CREATE TABLE stock (id serial, item int, month int, units int NOT NULL, PRIMARY KEY (item, month)) PARTITION BY LIST (month) DISTRIBUTED BY (item);
+CREATE FUNCTION restock(of_month int, batch int) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE merged bigint; removed bigint;
+BEGIN
+    EXECUTE format('CREATE TABLE IF NOT EXISTS %I PARTITION OF stock FOR VALUES IN (%s)', 'stock_' || of_month, of_month);
+    MERGE INTO stock s USING (SELECT generate_series(1, batch) AS item) n ON s.item = n.item AND s.month = of_month
+    WHEN MATCHED THEN UPDATE SET units = units + 1
+    WHEN NOT MATCHED THEN INSERT (item, month, units) VALUES (n.item, of_month, 1);
+    GET DIAGNOSTICS merged = ROW_COUNT;
+    BEGIN
+        INSERT INTO stock (item, month, units) VALUES (1, of_month, 0);
+    EXCEPTION WHEN unique_violation THEN
+        INSERT INTO stock (item, month, units) VALUES (1, of_month, 0) ON CONFLICT (item, month) DO UPDATE SET units = stock.units + batch;
+    END;
+    WITH gone AS (DELETE FROM stock WHERE units = 2 AND item > batch - 2 RETURNING item) SELECT count(*) INTO removed FROM gone;
+    RETURN merged || ' ' || removed || ' ' || FOUND;
+END $$;
+SELECT restock(1, 5);
+SELECT restock(1, 6);
+SELECT restock(2, 3);
+SELECT item, month, units FROM stock;
+SELECT count(DISTINCT id) = count(*) FROM stock;
+CREATE PROCEDURE double_booked() LANGUAGE plpgsql AS $$ BEGIN UPDATE stock SET units = 0; COMMIT; INSERT INTO stock (item, month, units) VALUES (2, 2, 2); END $$;
+CALL double_booked();
+SELECT sum(units) FROM stock;
+ALTER TABLE stock ALTER units TYPE bigint USING collatz(units + 6);
+SELECT sum(units) FROM stock;

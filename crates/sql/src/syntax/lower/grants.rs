@@ -17,12 +17,13 @@ pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
     let granted = match (class, statement.objects.as_slice()) {
         (_, schemas) if statement.targtype() == GrantTargetType::AclTargetAllInSchema => match class {
             ObjectClass::Routine => Granted::AllRoutinesIn(strings(schemas)?, is_procedure(statement.objtype())),
-            _ => Granted::AllRelationsIn(strings(schemas)?),
+            _ => Granted::AllIn(class, strings(schemas)?),
         },
         (ObjectClass::Routine, names) => {
             Granted::Routines(names.iter().map(|name| routine_name(statement.objtype(), name)).try_collect()?)
         }
         (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
+        (ObjectClass::Sequence, sequences) => Granted::Sequences(relation_names(sequences)?),
         (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
         (ObjectClass::Database, [database]) => Granted::Database(string(database)?),
         (ObjectClass::Database, _) => return Err(SqlError::unsupported("a privilege on several databases")),
@@ -83,6 +84,7 @@ fn verb(is_grant: bool) -> GrantVerb {
 fn object_class(kind: ObjectType) -> Result<ObjectClass> {
     match kind {
         ObjectType::ObjectTable => Ok(ObjectClass::Relation),
+        ObjectType::ObjectSequence => Ok(ObjectClass::Sequence),
         ObjectType::ObjectSchema => Ok(ObjectClass::Schema),
         ObjectType::ObjectDatabase => Ok(ObjectClass::Database),
         kind if is_routine(kind) => Ok(ObjectClass::Routine),

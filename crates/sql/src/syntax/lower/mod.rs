@@ -4,12 +4,15 @@
 //!
 //! Invariant: a node or a field that could change an answer is either carried over or refused with 0A000.
 
+mod constraints;
 mod definition;
 mod expression;
 mod grants;
+mod partitions;
 mod query;
 mod roles;
 mod routines;
+mod sequences;
 mod session;
 mod utility;
 mod write;
@@ -61,7 +64,7 @@ impl Lowering<'_> {
     fn command(&mut self, node: &Node) -> Result<Command> {
         let command = self.command_node(node)?;
         self.check_no_ties_were_lost()?;
-        Ok(command)
+        Ok(self.partitioned(command))
     }
 
     fn command_node(&mut self, node: &Node) -> Result<Command> {
@@ -71,7 +74,7 @@ impl Lowering<'_> {
             Kind::InsertStmt(insert) => self.insert(insert),
             Kind::UpdateStmt(update) => self.update(update),
             Kind::DeleteStmt(delete) => self.delete(delete),
-            Kind::MergeStmt(_) => Err(SqlError::unsupported("MERGE")),
+            Kind::MergeStmt(merge) => self.merge(merge),
 
             Kind::TransactionStmt(transaction) => session::transaction(transaction).map(session),
             Kind::VariableSetStmt(set) => session::set(set).map(session),
@@ -91,22 +94,30 @@ impl Lowering<'_> {
             Kind::LockStmt(lock) => utility::lock(lock),
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
-            // There are no sequences to restart, and no foreign keys to follow.
-            Kind::TruncateStmt(truncate) => relation_names(&truncate.relations).map(Command::Truncate),
+            // Foreign keys are only hints, so CASCADE has nothing to follow.
+            Kind::TruncateStmt(truncate) => Ok(Command::Truncate {
+                names: partitions::truncated_tables(truncate)?,
+                restarts_identity: truncate.restart_seqs,
+            }),
             Kind::CommentStmt(comment) => self.comment(comment),
 
+            Kind::CreateStmt(create) if let Some(bounds) = &create.partbound => self.create_partition(create, bounds),
             Kind::CreateStmt(create) => self.create_table(create),
             Kind::CreateTableAsStmt(create) => self.create_table_as(create),
             Kind::ViewStmt(view) => self.create_view(view),
-            Kind::RefreshMatViewStmt(refresh) => {
-                Ok(Command::Refresh { name: relation_name(required(&refresh.relation)?), with_data: !refresh.skip_data })
-            }
+            Kind::RefreshMatViewStmt(refresh) => Ok(Command::Refresh {
+                name: relation_name(required(&refresh.relation)?),
+                with_data: !refresh.skip_data,
+            }),
             Kind::CreateFunctionStmt(create) => self.create_routine(create),
             Kind::AlterFunctionStmt(alter) => routines::alter(alter),
             Kind::CallStmt(call) => self.call_procedure(call),
             Kind::DoStmt(block) => routines::anonymous_block(block),
             Kind::IndexStmt(index) => definition::create_index(index),
+            Kind::CreateSeqStmt(create) => sequences::create(create),
+            Kind::AlterSeqStmt(alter) => sequences::alter(alter),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
+            Kind::AlterTableStmt(alter) if let Some(command) = self.attach_or_detach(alter)? => Ok(command),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
             Kind::RenameStmt(rename) => self.rename(rename),
             Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
@@ -212,7 +223,7 @@ fn builtin_name(parts: &[Node]) -> Result<String> {
     })
 }
 
-/// No table inherits from another, so ONLY and `*` mean nothing.
+/// Without ONLY, which the callers that read or remove rows take separately.
 fn relation_name(relation: &raw::RangeVar) -> Name {
     [&relation.catalogname, &relation.schemaname, &relation.relname]
         .into_iter()

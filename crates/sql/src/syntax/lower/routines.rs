@@ -84,7 +84,11 @@ pub(super) fn routine_name(kind: ObjectType, node: &Node) -> Result<RoutineName>
 
 fn name_with_types(kind: ObjectType, object: &raw::ObjectWithArgs) -> Result<RoutineName> {
     let parameters = (!object.args_unspecified).then(|| object.objfuncargs.iter().map(parameter).collect());
-    Ok(RoutineName { name: strings(&object.objname)?, parameters: parameters.transpose()?, is_procedure: is_procedure(kind) })
+    Ok(RoutineName {
+        name: strings(&object.objname)?,
+        parameters: parameters.transpose()?,
+        is_procedure: is_procedure(kind),
+    })
 }
 
 fn language(name: &str) -> Result<Language> {
