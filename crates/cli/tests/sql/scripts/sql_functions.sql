@@ -100,10 +100,10 @@ SELECT n FROM log;
 -- A view keeps the function that it found.
 CREATE VIEW fees AS SELECT id, fee(kilos) AS fee, kind(id::int2) FROM shipment WHERE id < 3;
 CREATE FUNCTION kind(int2) RETURNS text LANGUAGE sql AS $$ SELECT 'small' $$;
-ALTER FUNCTION fee(int, numeric) RENAME TO charge;
-CREATE OR REPLACE FUNCTION charge(kilos int, rate numeric DEFAULT 1.5) RETURNS numeric LANGUAGE sql AS 'SELECT kilos * rate';
+ALTER FUNCTION fee(int, numeric) RENAME TO tariff;
+CREATE OR REPLACE FUNCTION tariff(kilos int, rate numeric DEFAULT 1.5) RETURNS numeric LANGUAGE sql AS 'SELECT kilos * rate';
 SELECT * FROM fees ORDER BY id;
-DROP FUNCTION charge;
+DROP FUNCTION tariff;
 DROP FUNCTION kind;
 DROP FUNCTION kind(int) CASCADE;
 SELECT * FROM fees;
