@@ -35,9 +35,10 @@ impl Binder<'_> {
             }
             binder.record_used_windows(select);
 
-            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
-                std::mem::take(binder.level());
-            binder.level().sources = sources;
+            let Level {
+                sources, aggregates, direct_arguments, groupings, merged_columns, mut windows, mut sets, ..
+            } = std::mem::take(binder.level());
+            *binder.level() = Level { sources, merged_columns, ..Level::default() };
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let grouped;
                 (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), aggregates, groupings)?;
