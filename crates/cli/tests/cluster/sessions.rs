@@ -1,6 +1,7 @@
 //! A session runs on the coordinator to which its client connected. It outlasts the leader, and yet all three
 //! coordinators act as one server.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::time::Duration;
 
@@ -58,14 +59,20 @@ async fn sessions_keep_all_that_they_have_when_the_leaders_host_is_paused_and_th
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
     let mut residents = join_all(HOSTS.map(|host| Resident::settle(&cluster, host))).await;
     let status = cluster.status().await;
-    let [paused, ..] = coordinators(&status);
+    let [paused, other, _] = coordinators(&status);
+    let repeater = cluster.connect_at(&paused).await;
+    let truncater = cluster.connect_at(&other).await;
+    repeater.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
+    repeater.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
     status.on_host(&paused).pause();
+    truncater.run("TRUNCATE t").await;
     for (_, resident) in HOSTS.iter().zip(&mut residents).filter(|(host, _)| **host != paused) {
         resident.check().await;
     }
     sleep(TIDYING).await;
     status.on_host(&paused).resume();
-    // Even the former leader's own session goes on.
+    // Even the former leader's own sessions go on, though its successor had never heard of their snapshots.
+    assert_eq!(repeater.value("SELECT count(*) FROM t").await, "100");
     join_all(residents.iter_mut().map(Resident::check)).await;
 
     let status = cluster.await_health().await;
@@ -182,7 +189,7 @@ async fn every_commit_through_a_standby_is_told_truly_while_leaders_are_killed()
     for round in 0..3 {
         let status = cluster.await_health().await;
         let [_, first, second] = coordinators(&status);
-        let is_over = std::cell::Cell::new(false);
+        let is_over = Cell::new(false);
         let write = async |writer: usize| {
             let session = cluster.connect_at([&first, &second][writer % 2]).await;
             let mut told = Vec::new();
@@ -345,4 +352,35 @@ async fn clients_of_the_balanced_dsn_are_spread_over_the_coordinators() {
         coordinators.insert(client.query_one("SELECT pg_backend_pid() % 3", &[]).await.unwrap().get::<_, i32>(0));
     }
     assert_eq!(coordinators.len(), 3);
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_standbys_transaction_and_ends_only_the_drained_hosts_sessions() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    let [leader, first, second] = coordinators(&cluster.status().await);
+    let mut resident = Resident::settle(&cluster, &second).await;
+    let writer = cluster.connect_at(&first).await;
+    writer.run("CREATE VIEW v AS SELECT 1").await;
+    for drained in [leader, first.clone()] {
+        // No segment knows of this transaction, so only its coordinator can hold the drain up.
+        let dismissed = cluster.connect_at(&drained).await;
+        writer.run("BEGIN; DROP VIEW v; CREATE VIEW v AS SELECT 1").await;
+        let host = format!("--host={drained}");
+        let is_drained = Cell::new(false);
+        let drain = async {
+            cluster.ledgerline(&["drain", &host]).await.unwrap();
+            is_drained.set(true);
+        };
+        let commit = async {
+            sleep(2 * TIDYING).await;
+            assert!(!is_drained.get());
+            writer.run("COMMIT").await;
+        };
+        tokio::join!(drain, commit);
+        assert!(dismissed.try_rows("SELECT 1").await.is_err());
+        assert!(Session::open(&cluster.dsn_at(&drained, "ledgerline")).await.err().unwrap().starts_with("57P03"));
+        resident.check().await;
+        cluster.ledgerline(&["undrain", &host]).await.unwrap();
+        cluster.await_health().await;
+    }
 }
