@@ -233,6 +233,7 @@ async fn each_coordinator_sees_at_once_what_another_has_committed_or_rolled_back
     }
     let distinct = "SELECT count(DISTINCT oid) FROM pg_class WHERE relname ~ '^v[0-9]+$'";
     assert_eq!(sessions[0].value(distinct).await, "30");
+    assert_eq!(sessions[0].value("SELECT count(*) - count(DISTINCT query_id) FROM gp_stat_queries").await, "0");
 
     // A standby that slept through some commits must catch up before it answers.
     let [leader, standby, _] = coordinators(&status);
@@ -357,11 +358,12 @@ async fn clients_of_the_balanced_dsn_are_spread_over_the_coordinators() {
 #[tokio::test]
 async fn a_drain_waits_for_a_standbys_transaction_and_ends_only_the_drained_hosts_sessions() {
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
-    let [leader, first, second] = coordinators(&cluster.status().await);
-    let mut resident = Resident::settle(&cluster, &second).await;
-    let writer = cluster.connect_at(&first).await;
-    writer.run("CREATE VIEW v AS SELECT 1").await;
-    for drained in [leader, first.clone()] {
+    cluster.connect().await.run("CREATE VIEW v AS SELECT 1").await;
+    for drains_the_leader in [true, false] {
+        let [leader, first, second] = coordinators(&cluster.await_health().await);
+        let mut resident = Resident::settle(&cluster, &second).await;
+        let writer = cluster.connect_at(&first).await;
+        let drained = if drains_the_leader { leader } else { first };
         // No segment knows of this transaction, so only its coordinator can hold the drain up.
         let dismissed = cluster.connect_at(&drained).await;
         writer.run("BEGIN; DROP VIEW v; CREATE VIEW v AS SELECT 1").await;
@@ -381,6 +383,5 @@ async fn a_drain_waits_for_a_standbys_transaction_and_ends_only_the_drained_host
         assert!(Session::open(&cluster.dsn_at(&drained, "ledgerline")).await.err().unwrap().starts_with("57P03"));
         resident.check().await;
         cluster.ledgerline(&["undrain", &host]).await.unwrap();
-        cluster.await_health().await;
     }
 }
