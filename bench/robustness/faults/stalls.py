@@ -19,7 +19,7 @@ from pathlib import Path
 import psycopg
 from promises.check import PROMISED_RECOVERY
 
-from .rig import HEALTH_PATIENCE, HOSTS, PORT, Rig, Stuck, address, paused, wait_for
+from .rig import HEALTH_PATIENCE, HOSTS, PORT, Rig, Stuck, address, paused, traced, wait_for
 from .soak import Office, meanwhile
 
 # How soon a peer that has vanished must be found.
@@ -108,6 +108,36 @@ def standby_is_cut_from_the_other(rig):
         require(not all(map(Future.exception, calls)), "neither standby could answer")
         calls = [in_background(lambda host: connect(rig, host).execute("UPDATE t SET n = n + 1").rowcount, host) for host in standbys]
         require(not wait(calls, DETECTION_SECONDS).not_done and [call.result() for call in calls] == [1000, 1000], "new clients are not served")
+
+
+def reads_go_forward_while_the_leaders_log_lags(rig):
+    """The standbys are a majority without the leader's disk, so they may apply a commit first."""
+    [leader] = [it for it in rig.await_health()["processes"] if it["role"] == "coordinator"]
+    writer = connect(rig, leader["host"])
+    writer.execute("CREATE VIEW v AS SELECT 0 AS n")
+    serials = itertools.count(1)
+    latest, steps_back = [0], []
+
+    def write(done):
+        while not done.is_set():
+            writer.execute(f"CREATE OR REPLACE VIEW v AS SELECT {next(serials)} AS n")
+
+    def reader(host):
+        def read(done):
+            session = connect(rig, host)
+            while not done.is_set():
+                seen_before = latest[0]
+                [seen] = session.execute("TABLE v").fetchone()
+                if seen < seen_before:
+                    steps_back.append(f"{host} showed {seen} after {seen_before}")
+                latest[0] = max(latest[0], seen)
+
+        return read
+
+    with traced([leader["pid"]], "fdatasync,pwrite64", "delay_enter=10ms"), meanwhile(write, *map(reader, HOSTS[:3] * 2)):
+        time.sleep(20)
+    require(latest[0] > 10, "hardly anything was committed, so nothing was tested")
+    require(not steps_back, f"{len(steps_back)} reads went back in time: {steps_back[:3]}")
 
 
 def leader_is_cut_from_a_segment(rig):
@@ -438,6 +468,7 @@ SCENARIOS = {
         leader_loses_power_and_wins_again,
         standby_is_cut_from_the_leader,
         standby_is_cut_from_the_other,
+        reads_go_forward_while_the_leaders_log_lags,
         leader_is_cut_from_a_segment,
         clients_vanish,
         roles_go_home_under_writers,

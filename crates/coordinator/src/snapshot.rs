@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use model::catalog::Catalog;
 use model::version::FormatVersion;
-use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp};
+use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use parking_lot::Mutex;
 use protocol::RouteTarget;
 use tokio::time::Instant;
@@ -92,6 +92,18 @@ impl Leader {
             self.require_current_log().await?;
         }
         Ok(self.applied().state.commit())
+    }
+
+    /// Returns when this leader has applied `commit`. Every later leader will have, so all later snapshots include it.
+    pub async fn await_commit(&self, commit: CommitNumber) -> Result<()> {
+        let mut applied = self.log.applied.clone();
+        let has_applied = async {
+            let applied = applied.wait_for(|applied| applied.state.commit() >= commit).await;
+            // An entry of a later term says nothing of what that term's leader has applied.
+            let is_own_term = applied.is_ok_and(|applied| applied.term == self.term());
+            is_own_term.then_some(()).ok_or_else(|| SqlError::interrupted("the term has ended"))
+        };
+        self.while_leading(has_applied).await
     }
 
     /// Holds the horizon at the oldest snapshot that a standby has or could take. `None` lets it go.

@@ -53,6 +53,7 @@ model::formats! {
 
     #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }
     #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
+    #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }
     #[since(V2)] call PermitMemoryRetry { 0 => link: LinkId, 1 => lease: LeaseId }
     #[since(V2)] call FindPrimaries { 0 => link: LinkId, 1 => segments: Vec<SegmentId>, 2 => txn: Option<TxnId> }
     #[since(V2)] call GetRoster { 0 => link: LinkId }

@@ -118,7 +118,7 @@ impl LeaderHandle {
 
     // Snapshots and transactions. `transaction` has `begin`.
 
-    /// Pins every commit that was acknowledged before the call.
+    /// Pins every commit that was acknowledged, or that any statement had seen, before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
         let ask = |link: &Link| LatestCommit {
             link: link.id,
@@ -135,6 +135,10 @@ impl LeaderHandle {
         // The snapshot must see every row that its counts include, or stale statistics would pass for fresh.
         let commit = commit.max(row_counts.through);
         let pinned = timeout(LOG_PATIENCE, self.log.snapshot_through(commit)).await.map_err(is_behind)?;
+        // A standby can apply a commit before the leader does. If it showed that now, a later read elsewhere might lack it.
+        if pinned.commit() > commit {
+            self.ask(|link| AwaitCommit { link: link.id, commit: pinned.commit() }).await?;
+        }
         link.row_counts.lock().prune(pinned.commit(), pinned.catalog());
         Ok(Snapshot { pinned, term: link.term, row_counts })
     }

@@ -154,6 +154,11 @@ requests! {
         Ok((commit, server.row_counts.lock().since(row_counts)))
     }
 
+    /// Waits until the leader has applied a commit that the caller has, so that no later snapshot anywhere can lack it.
+    "leader.await_commit": AwaitCommit { commit: CommitNumber } -> () = |server, _| {
+        server.leader.await_commit(commit).await
+    }
+
     /// Waits for a query's turn, and says which copies are to run it.
     "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
         -> Vec<Route> = |server, table| {

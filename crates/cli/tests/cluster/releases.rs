@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use model::config::ClusterConfig;
-use testbed::{Cluster, Session, eventually};
+use testbed::{Cluster, Role, Session, eventually};
 
 use crate::LEDGERLINE;
 
@@ -78,4 +78,26 @@ async fn check_writes(session: &Session) {
     session.run("INSERT INTO keys SELECT * FROM scattered").await;
     let homes = "SELECT count(*) FROM (SELECT DISTINCT n, gp_segment_id FROM keys) homes";
     assert_eq!(session.value(homes).await, "50");
+}
+
+#[tokio::test]
+async fn standbys_forward_their_clients_until_the_version_is_raised() {
+    let cluster = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.1")).await;
+    cluster.up().await;
+    for is_raised in [false, true] {
+        let status = cluster.await_health().await;
+        let session = cluster.connect_at(&status.one(Role::Standby).host).await;
+        session.run("CREATE TEMPORARY TABLE mine AS SELECT 1 AS n").await;
+        status.one(Role::Coordinator).alone().kill();
+        assert_eq!(session.try_rows("TABLE mine").await.is_ok(), is_raised);
+
+        cluster.await_health().await;
+        let observer = cluster.connect().await;
+        let left = async || observer.value("SELECT count(*) FROM pg_class WHERE relname = 'mine'").await;
+        eventually("only a live session has its table", async || {
+            (left().await == u8::from(is_raised).to_string()).then_some(())
+        })
+        .await;
+        cluster.ledgerline(&["raise-version"]).await.unwrap();
+    }
 }
