@@ -111,7 +111,7 @@ def standby_is_cut_from_the_other(rig):
 
 
 def reads_go_forward_while_the_leaders_log_lags(rig):
-    """The standbys are a majority without the leader's disk, so they may apply a commit first."""
+    """Each of the leader's threads stalls after it has sent something, so the standbys may apply a commit first."""
     [leader] = [it for it in rig.await_health()["processes"] if it["role"] == "coordinator"]
     writer = connect(rig, leader["host"])
     writer.execute("CREATE VIEW v AS SELECT 0 AS n")
@@ -134,7 +134,7 @@ def reads_go_forward_while_the_leaders_log_lags(rig):
 
         return read
 
-    with traced([leader["pid"]], "fdatasync,pwrite64", "delay_enter=10ms"), meanwhile(write, *map(reader, HOSTS[:3] * 2)):
+    with traced([leader["pid"]], "write,writev,sendto,sendmsg", "delay_exit=5ms"), meanwhile(write, *map(reader, HOSTS[:3] * 2)):
         time.sleep(20)
     require(latest[0] > 10, "hardly anything was committed, so nothing was tested")
     require(not steps_back, f"{len(steps_back)} reads went back in time: {steps_back[:3]}")
