@@ -10,8 +10,10 @@ const NUMBERS: [usize; 9] = [1, 2, 4, 5, 8, 11, 50, 701, 8000];
 
 /// Greenplum's PARTITION BY clause, with one level or two.
 pub fn partition_clause(table: &Table, dice: &Dice) -> String {
-    // A column `h` is added later.
-    let columns: Vec<_> = table.relation.columns.iter().filter(|column| column.sql != "h").collect();
+    // A column `h` is added later, and a unique key must include the partition key.
+    let all = &table.relation.columns;
+    let is_eligible = |at: &usize| all[*at].sql != "h" && (table.key.is_empty() || table.key.contains(at));
+    let columns: Vec<_> = (0..all.len()).filter(is_eligible).map(|at| &all[at]).collect();
     let (key, partitions) = level(dice.pick(&columns), "PARTITION", dice);
     let sublevel = dice.maybe(30, || level(dice.pick(&columns), "SUBPARTITION", dice));
     let sublevel =
