@@ -9,6 +9,7 @@ mod drivers;
 mod keys;
 mod memory;
 mod narrow;
+mod nightly;
 mod outside;
 mod partitions;
 mod probes;
