@@ -11,7 +11,7 @@ use admission::Demand;
 use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
-use model::catalog::{Catalog, Role, Table};
+use model::catalog::{Catalog, Position, Role, Run, Table};
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
@@ -23,7 +23,7 @@ use crate::locator::{RETRY_PAUSE, no_leader};
 use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
-use crate::{Lease, Locator};
+use crate::{CounterOperation, Lease, Locator, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
@@ -183,6 +183,20 @@ impl LeaderHandle {
 
     pub async fn cluster(&self, table: &Arc<Table>) -> Result<()> {
         self.ask(|link| Cluster { link: link.id, table: table.clone() }).await.map(drop)
+    }
+
+    /// Returns the values that were drawn, if any, and the sequence's position afterwards.
+    pub async fn use_sequence(
+        &self,
+        sequence: SequenceRef,
+        operation: CounterOperation,
+    ) -> Result<(Vec<Run>, Position)> {
+        let request = |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation };
+        if !matches!(operation, CounterOperation::Set(_)) {
+            return Ok(self.ask(request).await?.0);
+        }
+        let link = self.locator.link().await?;
+        link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
     }
 
     // Queries.

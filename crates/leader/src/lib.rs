@@ -17,6 +17,7 @@
 //! | `requests` | each request, and the leader's answer to it |
 //! | `server`, `lease_table` | the leader's side of all links, and of one |
 //! | `row_counts` | how many rows commits have changed, which tells every coordinator when statistics are stale |
+//! | `sequences` | the counts of sequences |
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
 
@@ -29,6 +30,7 @@ mod link;
 mod locator;
 mod requests;
 mod row_counts;
+mod sequences;
 mod server;
 mod transaction;
 
@@ -37,4 +39,5 @@ pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};
+pub use sequences::{CounterOperation, SequenceRef};
 pub use transaction::Transaction;

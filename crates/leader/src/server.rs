@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, SessionEntry, link_lost};
 use crate::leases::coordinator_of;
 use crate::row_counts::RowCounts;
+use crate::sequences::Counters;
 
 const MAX_SESSIONS: usize = 2000;
 /// So many of the sessions are reserved, so that a superuser can always connect and end the others.
@@ -55,6 +56,7 @@ pub(crate) struct Server {
     pub log: LocalLog,
     pub admission: Arc<Admission>,
     pub row_counts: Mutex<RowCounts>,
+    pub counters: Arc<Counters>,
     coordinators: Mutex<BTreeMap<CoordinatorId, Peer>>,
     news: Mutex<Option<(Instant, Arc<News>)>>,
 }
@@ -76,7 +78,8 @@ impl Server {
     pub fn new(leader: Arc<Leader>, log: LocalLog, admission: Arc<Admission>) -> Server {
         let absent = |id| (id, Peer { table: None, absent_since: Instant::now(), queries_numbered: None });
         let coordinators = Mutex::new(coordinator_ids().map(absent).collect());
-        Server { leader, log, admission, row_counts: Mutex::default(), coordinators, news: Mutex::default() }
+        let counters = Arc::new(Counters::new(leader.clone(), log.clone()));
+        Server { leader, log, admission, counters, row_counts: Mutex::default(), coordinators, news: Mutex::default() }
     }
 
     /// Replaces a coordinator's table. Also returns a count of queries that no earlier process of it has reached.

@@ -3,7 +3,7 @@
 use model::catalog::Strategy;
 
 use crate::ast::Expr;
-use crate::command::{CheckDefinition, CreateTable, DistributedBy, Name};
+use crate::command::{ConstraintDefinition, CreateTable, DistributedBy, Name};
 
 pub(crate) enum PartitionCommand {
     CreateTable(CreateTable, PartitionBy),
@@ -37,7 +37,7 @@ pub(crate) struct CreatePartition {
     pub if_not_exists: bool,
     pub parent: Name,
     pub bounds: WrittenBounds,
-    pub checks: Vec<CheckDefinition>,
+    pub constraints: Vec<ConstraintDefinition>,
     pub partition_by: Option<PartitionBy>,
     pub distribution: Option<DistributedBy>,
 }

@@ -35,6 +35,7 @@ impl Writer {
                     w.list(rows, ", ", |w, row| w.between("(", ")", |w| w.exprs(row)))?;
                 }
                 Body::SetOperations(first, operations) => w.set_operations(first, operations, names)?,
+                Body::Write(_) => return Err(model::SqlError::internal("a write was bound as part of a view")),
             }
             w.ordering(ordering)
         })
@@ -115,7 +116,9 @@ impl Writer {
     }
 
     fn select(&mut self, select: &ast::Select, names: &[String]) -> Result<()> {
-        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _ } = select;
+        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _, locks_rows } =
+            select;
+        crate::refusal::refuse(*locks_rows, "FOR UPDATE or FOR SHARE in a view")?;
         let items = self.aside(|w| w.list(from, ",\n    ", Self::table_reference))?;
         self.sql("SELECT ");
         match distinct {

@@ -77,7 +77,9 @@ impl Binder<'_> {
             .eq(root.columns.iter().map(|it| (it.number, &it.name)));
         for holder in self.catalog.ancestors(id).into_iter().filter_map(|id| self.catalog.get(id)) {
             for check in holder.checks() {
-                if is_numbered_alike && source.checks.iter().any(|own| own.condition == check.condition) {
+                if is_numbered_alike
+                    && source.checks.iter().any(|own| own.condition == check.condition && !own.is_unvalidated)
+                {
                     continue;
                 }
                 let message =
@@ -97,6 +99,7 @@ impl Binder<'_> {
             binder.store_with_defaults(plan, target, values.into_iter().map(Expr::from).enumerate().collect())?;
         let count = binder.count_rows(plan);
         let query = binder.finish(count)?;
-        Ok(Write { verb: WriteVerb::Insert, table: target.clone(), changes: Vec::new(), query, returning: false })
+        let (table, targets) = (target.clone(), binder.targets);
+        Ok(Write { verb: WriteVerb::Insert, table, changes: Vec::new(), query, returning: false, targets })
     }
 }

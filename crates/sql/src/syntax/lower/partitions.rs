@@ -25,8 +25,8 @@ impl Lowering<'_> {
         bounds: &raw::PartitionBoundSpec,
     ) -> Result<Command> {
         let relation = required(&create.relation)?;
-        let check = |lowering: &mut Self, element: &Node| match kind(element)? {
-            Kind::Constraint(constraint) => lowering.check(constraint),
+        let constraint = |lowering: &mut Self, element: &Node| match kind(element)? {
+            Kind::Constraint(constraint) => lowering.constraint(constraint, None),
             _ => Err(SqlError::unsupported("a partition's own options for a column")),
         };
         refuse(create.oncommit() == raw::OnCommitAction::OncommitDrop, "a partition with ON COMMIT")?;
@@ -36,7 +36,7 @@ impl Lowering<'_> {
             if_not_exists: create.if_not_exists,
             parent: relation_name(contents!(create.inh_relations.first().ok_or_else(malformed)?, RangeVar)?),
             bounds: self.for_values(bounds)?,
-            checks: self.each(&create.table_elts, check)?,
+            constraints: self.each(&create.table_elts, constraint)?,
             partition_by: self.extensions.partition_by.take(),
             distribution: self.extensions.distribution.take(),
         }))))
