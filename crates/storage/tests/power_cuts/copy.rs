@@ -23,7 +23,7 @@ pub struct Process {
 }
 
 /// The parts of a report that bear on safety.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Report {
     pub by: Member,
     pub applied: CommitNumber,

@@ -363,8 +363,10 @@ impl World {
                 break;
             }
         }
-        let members = self.whole_members();
-        let members = members.unwrap_or_else(|| panic!("it never recovered: {:#?}", self.state.membership(SEGMENT)));
+        let Some(members) = self.whole_members() else {
+            let reports: Vec<_> = self.hosts.iter().map(|host| host.report).collect();
+            panic!("it never recovered commit {}: {reports:?} {:?}", self.state.commit(), self.state.membership(SEGMENT));
+        };
         let reads = self.tally.get("reads").copied().unwrap_or(0);
         members.into_iter().for_each(|host| self.read(host));
         assert_eq!(self.tally["reads"], reads + 2, "a whole member refused a read");
