@@ -34,6 +34,8 @@ pub struct Host {
     pub process: Option<Process>,
     pub promises: Promises,
     report: Option<Report>,
+    /// Whether the disk has gone back since that report. The leader does not know.
+    is_report_void: bool,
     declined: Option<Watermark>,
     /// What the disk may go back to.
     backup: Image,
@@ -72,8 +74,8 @@ impl World {
     pub fn new(seed: u64, bug: Option<Bug>) -> World {
         let mut random = StdRng::seed_from_u64(seed);
         let host = |number| {
-            let (process, promises, report, declined, backup) = Default::default();
-            Host { disk: SimulatedDisk::new(number, bug), process, promises, report, declined, backup }
+            let (process, promises, report, is_report_void, declined, backup) = Default::default();
+            Host { disk: SimulatedDisk::new(number, bug), process, promises, report, is_report_void, declined, backup }
         };
         let mut world = World {
             inline_budget_bytes: *[0, 0, 50, 50, 200, 1 << 20].choose(&mut random).unwrap(),
@@ -190,8 +192,11 @@ impl World {
         let membership = self.state.membership(SEGMENT);
         let has_role =
             [membership.primary, membership.mirror].iter().flatten().any(|it| it.place.host.0 == host as u16);
-        if !has_role && self.report_of(membership.primary).is_some_and(|report| report.durable >= membership.base) {
-            let Host { disk, process, promises, backup, .. } = &mut self.hosts[host];
+        let is_true = |report: &Report| !self.hosts[usize::from(report.by.place.host.0)].is_report_void;
+        let primarys = self.report_of(membership.primary).filter(is_true);
+        if !has_role && primarys.is_some_and(|report| report.durable >= membership.base) {
+            let Host { disk, process, promises, is_report_void, backup, .. } = &mut self.hosts[host];
+            *is_report_void = true;
             *process = None;
             *promises = Promises::default();
             disk.restore(backup);
@@ -245,11 +250,15 @@ impl World {
     }
 
     fn follow(&mut self, host: usize, heartbeat: &Heartbeat) {
-        let Host { process: Some(process), promises, report, declined, .. } = &mut self.hosts[host] else { return };
+        let Host { process: Some(process), promises, report, is_report_void, declined, .. } = &mut self.hosts[host]
+        else {
+            return;
+        };
         match process.follow(heartbeat, self.bug) {
             Ok(new) => {
                 promises.durable = promises.durable.max(new.durable);
                 *report = Some(new);
+                *is_report_void = false;
             }
             Err(refusal) => {
                 assert!(self.state.knows(refusal.0), "a false alarm: {refusal:?}");
@@ -365,7 +374,11 @@ impl World {
         }
         let Some(members) = self.whole_members() else {
             let reports: Vec<_> = self.hosts.iter().map(|host| host.report).collect();
-            panic!("it never recovered commit {}: {reports:?} {:?}", self.state.commit(), self.state.membership(SEGMENT));
+            panic!(
+                "it never recovered commit {}: {reports:?} {:?}",
+                self.state.commit(),
+                self.state.membership(SEGMENT)
+            );
         };
         let reads = self.tally.get("reads").copied().unwrap_or(0);
         members.into_iter().for_each(|host| self.read(host));
