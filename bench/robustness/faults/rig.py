@@ -12,6 +12,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter
@@ -68,27 +69,12 @@ def kill(*pids):
 
 @contextmanager
 def paused(*pids):
-    send(signal.SIGSTOP, pids)
-    wait_for(lambda: all(thread_states(pid) <= set("TZX") for pid in pids), 5, every=0.005)
     try:
+        send(signal.SIGSTOP, pids)
+        wait_for(lambda: all(thread_states(pid) <= set("TZX") for pid in pids), 5, every=0.005)
         yield
     finally:
         send(signal.SIGCONT, pids)
-
-
-def copy_changes(source, target, since):
-    """Makes one folder like another, trusting the files that it has unless their originals have changed since then."""
-    target.mkdir(mode=source.stat().st_mode & 0o777, exist_ok=True)
-    originals = {path.name: path for path in source.iterdir()}
-    for copy in target.iterdir():
-        if copy.name not in originals:
-            shutil.rmtree(copy) if copy.is_dir() else copy.unlink()
-    for name, original in originals.items():
-        with suppress(FileNotFoundError):
-            if original.is_dir():
-                copy_changes(original, target / name, since)
-            elif original.stat().st_ctime >= since or not (target / name).exists():
-                shutil.copy2(original, target / name)
 
 
 @contextmanager
@@ -228,15 +214,10 @@ class Rig:
         sh(f"find {self.disk(host)} -mindepth 1 -delete")
 
     def back_up(self, host):
-        """The disk as it was at one instant. Most is copied beforehand, so that the host is paused only for what has changed since."""
-        disk, backup = self.disk(host), Path("/run", host)
-        # A second early, because a file's clock is coarse.
-        began = time.time() - 1
-        copy_changes(disk, backup, since=0)
-        with paused(*self.pids(host)):
-            copy_changes(disk, backup, since=began)
-        for log in backup.glob("logs/*"):
-            log.unlink()
+        """The disk as it was at one instant."""
+        command = [sys.executable, Path(__file__).with_name("snapshot.py"), self.disk(host), Path("/run", host), *map(str, self.pids(host))]
+        # The kernel may share the processors out by session.
+        subprocess.run(command, check=True, start_new_session=True)
 
     def restore(self, host):
         self.wipe(host)
