@@ -22,7 +22,9 @@ Ten bugs are planted, and each is caught: six kinds of flush left out, an answer
 
 **It found one bug.** If the flush of a folder failed after a file had got its name, as it may on a full disk, nothing knew of the file and it kept its room until the next start.
 
-The first version ended a run before the members had heard of the last horizon, and so compared their files too early. It now waits until the log has stood still for two rounds.
+**The simulation was itself wrong twice.** It ended a run before the members had heard of the last horizon, and so compared their files too early. And in 5 of its first 400,000 seeds it destroyed the segment:
+it put back an old disk, the leader promoted that copy on its report from before, and the simulation took the same report as leave to put back the other disk too. The segment was refused, as it should be.
+Its faults now go by what is true of the disks.
 
 ## Attempts
 

@@ -49,6 +49,28 @@ The load took 49 s before, and 66 to 68 s after. The builds differ in much else,
 **A host could delete a dropped copy on old reports.** While the cluster ran late, `status` no longer took a missed roll call for a copy being down. But a host asked that same question before deleting a
 folder, so both members could have been gone for up to 12 s. The leader now allows a deletion only when both have answered since it was asked.
 
+**A slow disk could hide itself.** A host is degraded only by contrast with disks that are known to be quick, and that is known only from recent flushes. But the slow host held up every commit, so the others
+had nothing to flush. On a busy machine, one run of `degraded_host leader disk` went 52 s without a commit. That is the likeliest cause, since the reports are not logged. A copy that has flushed nothing for 3 s
+now makes a trial flush while any transaction is open.
+
+## A fault test that failed under load
+
+`degraded_host leader` once failed at a load average of 150 to 200 on 32 cores, with a second change of leader. Its logs were lost; a run that fails now keeps them. We ran it on two cores beside busy loops,
+on a machine that was busy too. Each run has two clusters.
+
+| Build | Busy loops | Runs | Failed | Why |
+| --- | ---: | ---: | ---: | --- |
+| Before this work | 8 | 3 | 0 | |
+| With it | 8 | 3 | 0 | |
+| Before | 20 | 1 | 1 | An election in each cluster, before the first fault |
+| With it | 20 | 1 | 1 | Four, likewise |
+| With it, and the rig mended | 20 | 3 | 2 | No needless election. In each failure, a client gave up on a stream after 40 s, with 56,000 and 46,000 of its 60,000 rows. |
+| The same, with the clients off those two cores | 20 | 3 | 0 | |
+
+**We expected this work to be the cure, and it made the failure likelier.** The logs showed each host in turn falling silent, for 3 to 13 s, before any fault. The rig pauses each host for a moment to copy its disk, and did
+so from among the clients' threads, in a starved process. A leader that is paused for seconds has to be replaced. So the test was wrong: it struck a fault that it had not listed. The copy is now made by a process
+of its own, which lets the host go after a second and tries again. The clients still have no excuse for that pause, and no limit changed.
+
 ## What remains
 
 - The two statements that were still run again met the 5 s within which a process must be told a newcomer's proof. That limit keeps strangers from holding sockets, so it stays.

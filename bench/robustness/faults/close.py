@@ -16,16 +16,16 @@ from promises.clients import Recording
 from .rig import Rig, Stuck
 from .trial import conclude, inflict_all
 
-# Each with the seconds for which reads or commits may stop.
+# Each with the seconds for which reads, and commits, may stop.
 PLAN = [
-    (["kill_host", "plain", "same"], 10),
-    (["pause_host", "plain"], 10),
-    (["cut_host", "plain", "both ways"], 10),
-    (["pause_process", "mirror"], 5),
-    (["slow_mirror", "20s"], 5),
-    (["kill_host", "leader", "same"], 10),
-    (["pause_host", "leader"], 10),
-    (["cut_host", "leader", "both ways"], 10),
+    (["kill_host", "plain", "same"], 1.5, 3),
+    (["pause_host", "plain"], 1.5, 3),
+    (["cut_host", "plain", "both ways"], 1.5, 3),
+    (["pause_process", "mirror"], 5, 5),
+    (["slow_mirror", "20s"], 5, 5),
+    (["kill_host", "leader", "same"], 4, 4),
+    (["pause_host", "leader"], 4, 4),
+    (["cut_host", "leader", "both ways"], 4, 4),
 ]
 WARM_UP = 3
 # Its copies are large, and share the machine with the close while they are filled.
@@ -39,7 +39,7 @@ def run(args, folder, seed, options):
     closebench = [sys.executable, Path(__file__).resolve().parents[2] / "workloads/closebench.py", "--dsn", rig.dsn, "--record", record, *options]
     subprocess.run([*closebench, "--via", "sql", "load"], check=True)
     with Recording(rig.dsn, rig.folder / "record.jsonl", seed) as recording:
-        for card, limit in PLAN:
+        for card, read_limit, limit in PLAN:
             analysts = subprocess.Popen([*closebench, "run"])
             time.sleep(WARM_UP)
             try:
@@ -50,7 +50,7 @@ def run(args, folder, seed, options):
             if analysts.wait():
                 problems.append(f"the close did not finish during {faults[-1]['what']}")
             lines = [json.loads(line) for line in record.read_text().splitlines()]
-            faults[-1] |= {"limit": limit, "missed": max(line["ended"] for line in lines) < WARM_UP + limit}
+            faults[-1] |= {"limit": limit, "read_limit": read_limit, "missed": max(line["ended"] for line in lines) < WARM_UP + limit}
             # Every run asks the same questions, and an answer that was given before need not be checked again.
             # So the queries an hour that the check prints mean nothing.
             answers |= {json.dumps([line["sql"], line["rows"]] if "rows" in line else line): line for line in lines}

@@ -11,7 +11,7 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 `until` is when it was undone. `spares_readers` says that it is a single failure, so that no reader may see an error and
 no session may end, except those connected to a coordinator in `drops`. With `"hits_leader": true`, that also excepts a session
 which began while its own coordinator was in some fault's `drops`, since that may have forwarded it to the leader. `limit` is the longest that reads or writes
-may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. If such a fault
+may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. `read_limit` may be shorter. If such a fault
 began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
 fault with `"fills_a_disk": true` explains a 53100.
@@ -295,6 +295,8 @@ def check_outages(record, faults, verdict):
         verdict.outages.append((fault, *longest))
         if max(longest) > limit:
             verdict.breach("service resumes in time", fault, f"it stopped for {max(longest):.1f} s, against {limit}")
+        elif longest[0] > fault.get("read_limit", limit):
+            verdict.breach("service resumes in time", fault, f"reads stopped for {longest[0]:.1f} s, against {fault['read_limit']}")
 
 
 def judge(record, faults=None):
