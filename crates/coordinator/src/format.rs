@@ -93,7 +93,7 @@ model::formats! {
     #[since(V2)] call PauseClients { 0 => is_paused: bool }
     #[since(V2)] call CountClients {}
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
-    newtype HeldLocks(BTreeMap<ObjectId, LockMode>)
+    newtype HeldLocks(BTreeMap<ObjectId, Vec<LockMode>>)
     enum ReadPreference { 0 => Primary, 1 => LessBusy, 2 => Mirror }
     struct Route { 0 => address: Address, 1 => host: HostId, 2 => epoch: Epoch, 3 => term: Term, 4 => target: RouteTarget; lease }
 

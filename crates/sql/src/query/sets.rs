@@ -53,6 +53,21 @@ impl Binder<'_> {
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
+            ("pg_partition_ancestors", [_]) => {
+                Ok(vec![self.elements(self.any_function("(partition ancestors)", args)?)?.1])
+            }
+            ("pg_partition_tree", [_]) => {
+                let column = |name: &str| self.any_function(name, args.clone());
+                let is_leaf = expr::array_type(Type::Bool)?;
+                let is_leaf = expr::coerce(column("(partition is leaf)")?, is_leaf, Coercion::Explicit)?;
+                let columns = [
+                    column("(partition tree)")?,
+                    column("(partition parents)")?,
+                    is_leaf,
+                    column("(partition levels)")?,
+                ];
+                columns.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
+            }
             ("pg_get_keywords", []) => {
                 let set = |(ty, values): (Type, Vec<Value>)| {
                     Ok(self.elements(Expr::Literal(expr::array_value(ty, &values), ty))?.1)
@@ -104,7 +119,10 @@ impl Binder<'_> {
         if name == "unnest" && args.len() > 1 {
             return Err(no_such_function(name, &args));
         }
-        refuse(name != EXPAND_ARRAY && column_names(name).is_some(), &format!("{name} outside FROM"))?;
+        refuse(
+            name != EXPAND_ARRAY && column_names(name).is_some_and(|names| names.len() > 1),
+            &format!("{name} outside FROM"),
+        )?;
         let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
         let sets = self.sets(name, args)?;
         let level = self.level();
