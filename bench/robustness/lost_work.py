@@ -23,7 +23,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
-from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, paused
+from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, paused, set_aside
 from servers import RELEASE_BUILD
 
 VICTIM = "h3"
@@ -160,6 +160,8 @@ def main(args):
         are_right = [measure(args, rig, name) for name in QUERIES if re.search(args.only, name)]
         problems = rig.stop()
         print(*problems, "Peak MiB:", {role: peak >> 20 for role, peak in rig.peaks.items()}, flush=True)
+        if args.keep or problems or not all(are_right):
+            print("The cluster's logs are in", set_aside(folder), flush=True)
         subprocess.run(["umount", *map(rig.disk, HOSTS)], check=True)
     os._exit(0 if all(are_right) and not problems else 1)
 
@@ -176,6 +178,7 @@ parser.add_argument("--clients", type=int, default=1, help="all but one repeat a
 parser.add_argument("--repeats", type=int, default=2)
 parser.add_argument("--faults", default="kill,pause,cut,pause-off", help="each may end in -off, to switch the mechanisms off")
 parser.add_argument("--only", default="", help="a pattern for the queries' names")
+parser.add_argument("--keep", action="store_true", help="the cluster's logs, even if every answer is right")
 parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if arguments.inside:

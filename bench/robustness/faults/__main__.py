@@ -15,7 +15,6 @@ import argparse
 import json
 import os
 import re
-import shutil
 import statistics
 import subprocess
 import sys
@@ -28,7 +27,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
 from faults import close, repertoire, soak, stalls, trial
-from faults.rig import HOSTS, PRIVATE_NAMESPACES
+from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
 MOST_SEGMENTS_WITHOUT_RELAYS = 32
@@ -71,12 +70,6 @@ def report(folders, in_detail):
     print("peak MiB:", ", ".join(f"{role} {peak >> 20}" for role, peak in peaks.items()))
     print(*problems, f"{sum(map(len, outages.values()))} faults, {len(problems)} problems", sep="\n")
     return not problems
-
-
-def set_aside(scratch):
-    """Returns a folder that outlasts the run, with all that the clusters left but their data and their secrets."""
-    kept = tempfile.mkdtemp(prefix="ledgerline-failed-")
-    return shutil.copytree(scratch, kept, ignore=shutil.ignore_patterns("disks", "secrets"), dirs_exist_ok=True)
 
 
 def run_trials(args):

@@ -13,6 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -75,6 +76,12 @@ def paused(*pids):
         yield
     finally:
         send(signal.SIGCONT, pids)
+
+
+def set_aside(scratch):
+    """Returns a folder that outlasts the run, with all that its clusters left but their data and their secrets."""
+    kept = tempfile.mkdtemp(prefix="ledgerline-logs-")
+    return shutil.copytree(scratch, kept, ignore=shutil.ignore_patterns("disks", "secrets"), dirs_exist_ok=True)
 
 
 @contextmanager
