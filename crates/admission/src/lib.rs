@@ -337,6 +337,15 @@ mod tests {
     }
 
     #[test]
+    fn a_cheap_query_passes_the_oldest_only_if_both_then_fit() {
+        for (minimum, expected) in [(25, &["cheap", "oldest"][..]), (26, &["oldest"])] {
+            let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(minimum, 30), "cheap")]);
+            queue.arrivals += 10;
+            assert_eq!(started(&mut queue, Instant::now()), expected);
+        }
+    }
+
+    #[test]
     fn a_medium_query_does_not_wait_for_heavy_ones() {
         let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); 10]);
         queue.join(demand(1, 50), "medium");

@@ -18,8 +18,8 @@
 
 use std::borrow::Cow;
 
-use model::{Layout, Result, SqlError, Type, Value};
-use xxhash_rust::xxh3::xxh3_64;
+use arrow::array::Array;
+use model::{Layout, Result, SqlError, Type, Value, xxh3};
 
 use crate::encoding::PlainBlock;
 use crate::file::{Extent, FileBytes};
@@ -48,8 +48,13 @@ pub(crate) fn member(value: &Value) -> Option<i64> {
     }
 }
 
-pub(crate) fn string_member(bytes: &[u8]) -> i64 {
-    xxh3_64(bytes) as i64
+fn string_member(bytes: &[u8]) -> i64 {
+    xxh3::hash(bytes, 0) as i64
+}
+
+/// The member of each row of text or bytes. A NULL row gets any.
+pub(crate) fn string_members(strings: &dyn Array) -> Cow<'static, [i64]> {
+    xxh3::hash_strings(strings).into_iter().map(|hash| hash as i64).collect()
 }
 
 /// The members of a block's values, with repeats.
@@ -57,7 +62,7 @@ fn members<'a>(block: &'a PlainBlock) -> Cow<'a, [i64]> {
     match Layout::of(block.array) {
         _ if !block.zone.has_values() => Cow::Borrowed(&[]),
         layout if keys_are_values(layout) => Cow::Borrowed(&block.planes[0]),
-        Layout::Text | Layout::Bytes => without_nulls(Strings::map(block.array, string_member).into(), block.array),
+        Layout::Text | Layout::Bytes => without_nulls(string_members(block.array), block.array),
         _ => without_nulls(order_keys(block.array), block.array),
     }
 }

@@ -79,6 +79,9 @@ impl Batch {
 
     #[must_use]
     pub fn slice(&self, offset: usize, rows: usize) -> Self {
+        if (offset, rows) == (0, self.rows) {
+            return self.clone();
+        }
         Self::new(self.columns.iter().map(|column| column.slice(offset, rows)).collect(), rows)
     }
 

@@ -72,6 +72,17 @@ pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
     }
 }
 
+/// The same for a width of 33 to 57.
+#[inline]
+pub fn unpack_wide(packed: &[u8], width: usize, out: &mut [[u64; 8]]) {
+    #[cfg(target_feature = "avx2")]
+    avx2::unpack_wide(packed, width, out);
+    #[cfg(not(target_feature = "avx2"))]
+    for (index, number) in out.as_flattened_mut().iter_mut().enumerate() {
+        *number = get(packed, width, index);
+    }
+}
+
 #[cfg(target_feature = "avx2")]
 mod avx2 {
     use std::arch::x86_64::*;
@@ -109,6 +120,33 @@ mod avx2 {
                     lanes = _mm256_or_si256(lanes, with_fifth_byte);
                 }
                 _mm256_storeu_si256(numbers.as_mut_ptr().cast(), _mm256_and_si256(lanes, mask));
+            }
+        }
+    }
+
+    /// Here each half of a register is loaded with the bytes of two numbers.
+    #[inline]
+    pub fn unpack_wide(packed: &[u8], width: usize, out: &mut [[u64; 8]]) {
+        assert!((33..=57).contains(&width));
+        let pair_starts = [0, 2, 4, 6].map(|number| number * width / 8);
+        assert!(packed.len() + width >= out.len() * width + pair_starts[3] + 16, "packed numbers lack their slack");
+        let first_bits: [u64; 8] = std::array::from_fn(|number| (number * width - 8 * pair_starts[number / 2]) as u64);
+        let shuffles = first_bits.map(|bit| bit / 8 * 0x0101_0101_0101_0101 + 0x0706_0504_0302_0100);
+        let shifts = first_bits.map(|bit| bit % 8);
+        // SAFETY: AVX2 is enabled. The assertion puts the end of the last load within `packed`. Each store is of half of
+        // an element of `out`.
+        unsafe {
+            let halves = |words: &[u64; 8]| [0, 4].map(|first| _mm256_loadu_si256(words[first..].as_ptr().cast()));
+            let shuffles = halves(&shuffles);
+            let shifts = halves(&shifts);
+            let mask = _mm256_set1_epi64x((1 << width) - 1);
+            for (group, numbers) in out.iter_mut().enumerate() {
+                for half in 0..2 {
+                    let pair = |which: usize| packed.as_ptr().add(group * width + pair_starts[2 * half + which]).cast();
+                    let bytes = _mm256_shuffle_epi8(_mm256_loadu2_m128i(pair(1), pair(0)), shuffles[half]);
+                    let lanes = _mm256_and_si256(_mm256_srlv_epi64(bytes, shifts[half]), mask);
+                    _mm256_storeu_si256(numbers.as_mut_ptr().add(4 * half).cast(), lanes);
+                }
             }
         }
     }
@@ -164,6 +202,10 @@ mod tests {
                 let mut out = vec![[0; 8]; count.div_ceil(8)];
                 unpack(&packed, width, &mut out);
                 assert!(numbers.iter().zip(out.as_flattened()).all(|(&a, &b)| a == u64::from(b)), "width {width}");
+            } else if width < 64 {
+                let mut out = vec![[0; 8]; count / 8];
+                unpack_wide(&packed, width, &mut out);
+                assert_eq!(out.as_flattened(), &numbers[..count / 8 * 8], "width {width}");
             }
         }
     }

@@ -4,7 +4,6 @@
 //! of their rows in short strings and short runs, and then those calls cost more than the copying.
 
 use std::borrow::Cow;
-use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -59,10 +58,15 @@ fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDicti
 /// unrolled, which makes it up to three times as fast.
 #[inline]
 pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
-    let greatest = positions.iter().fold(0, |greatest, &position| greatest.max(position));
-    assert!(positions.is_empty() || (greatest as usize) < entries.len(), "a position is out of bounds");
-    // SAFETY: no position is above the greatest.
+    check_bounds(positions, entries.len());
+    // SAFETY: the positions have just been checked.
     positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
+}
+
+#[inline]
+fn check_bounds(positions: &[u32], entries: usize) {
+    let greatest = positions.iter().fold(0, |greatest, &position| greatest.max(position));
+    assert!(positions.is_empty() || (greatest as usize) < entries, "a position is out of bounds");
 }
 
 /// Starts to bring an entry into the cache. The position may be out of bounds.
@@ -124,17 +128,20 @@ pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
         return positions;
     }
     // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
-    let mut positions = vec![0; count + 8];
+    let mut positions = Vec::<u32>::with_capacity(count + 8);
     let mut found = 0;
     let mut first = 0;
     for word in mask.bit_chunks().iter_padded() {
         for byte in word.to_le_bytes() {
-            positions[found..found + 8].copy_from_slice(&SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit)));
+            let eight = SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit));
+            // SAFETY: `found` never passes `count`, so there is room for eight more.
+            unsafe { positions.as_mut_ptr().add(found).cast::<[u32; 8]>().write(eight) };
             found += byte.count_ones() as usize;
             first += 8;
         }
     }
-    positions.truncate(count);
+    // SAFETY: so many have been written.
+    unsafe { positions.set_len(found) };
     positions
 }
 
@@ -150,65 +157,86 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     positions: &UInt32Array,
 ) -> Result<ArrayRef> {
     let offsets = strings.value_offsets();
-    let span = |position: u32| {
-        let start = offsets[position as usize];
-        Span { start: start as u32, length: (offsets[position as usize + 1] - start) as u32 }
-    };
-    let mut spans: Vec<Span> = if strings.is_empty() && positions.null_count() == positions.len() {
+    let mut spans = if strings.is_empty() && positions.null_count() == positions.len() {
         vec![Span::default(); positions.len()]
     } else {
-        in_bounds(positions).iter().copied().map(span).collect()
+        let positions = in_bounds(positions);
+        check_bounds(&positions, strings.len());
+        // SAFETY: each position is that of a string, which has two offsets.
+        let span = |&position: &u32| unsafe { offsets.as_ptr().add(position as usize).cast::<Span>().read_unaligned() };
+        positions.iter().map(span).collect()
     };
     fill_nulls(&mut spans, positions.nulls(), Span::default());
-    let total = spans.iter().map(|span| span.length as usize).sum();
+    let total = spans.iter().map(|span| span.length() as usize).sum();
     check_length(total)?;
 
     // A small dictionary's strings are all near its end, where no whole stride could be read.
     let is_small = strings.value_data().len() <= 16 * LONGEST_STRIDE;
     let padded = is_small.then(|| [strings.value_data(), &[0; LONGEST_STRIDE]].concat());
     let source = padded.as_deref().unwrap_or(strings.value_data());
-    let (ends, bytes) = match spans.iter().fold(0, |longest, span| longest.max(span.length)) {
-        ..=16 => copy_spans::<16>(source, &spans, total),
-        17..=32 => copy_spans::<32>(source, &spans, total),
-        _ => copy_spans::<LONGEST_STRIDE>(source, &spans, total),
+    // SAFETY: the spans are of strings of `source`, or empty, and `total` is the sum of their lengths.
+    let (ends, bytes) = unsafe {
+        match spans.iter().fold(0, |longest, span| longest.max(span.length())) {
+            ..=16 => copy_spans::<16>(source, &spans, total),
+            17..=32 => copy_spans::<32>(source, &spans, total),
+            _ => copy_spans::<LONGEST_STRIDE>(source, &spans, total),
+        }
     };
     // SAFETY: each pair of `ends` marks off one whole string of `strings`, or none.
     Ok(unsafe { whole_strings::<T>(ends, bytes, take_nulls(strings.nulls(), positions)) })
 }
 
-/// Where a string lies among its array's bytes.
+/// Where a string lies among its array's bytes: two neighbouring offsets.
 #[derive(Clone, Copy, Default)]
-#[repr(align(8))]
+#[repr(C, align(8))]
 struct Span {
     start: u32,
-    length: u32,
+    end: u32,
 }
 
-/// Returns the offsets and the bytes of these strings, which are `total` bytes together.
+impl Span {
+    #[inline(always)]
+    fn length(self) -> u32 {
+        self.end - self.start
+    }
+}
+
+/// Returns the offsets and the bytes of these strings.
 ///
 /// A string of up to `STRIDE` bytes is copied as if it were that long, and the next one overwrites the excess.
-fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) -> (Vec<i32>, Vec<u8>) {
+///
+/// # Safety
+/// Each span lies within `source`, and they are `total` bytes together. None is longer than `STRIDE`, unless that is
+/// [`LONGEST_STRIDE`].
+unsafe fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) -> (Vec<i32>, Vec<u8>) {
     /// Kept apart, or the compiler merges the two copies below into one call of `memcpy`.
     #[inline(never)]
-    fn copy_exactly(string: &[u8], room: &mut [MaybeUninit<u8>]) {
-        room[..string.len()].write_copy_of_slice(string);
+    unsafe fn copy_exactly(from: *const u8, to: *mut u8, length: usize) {
+        // SAFETY: the caller has checked both ends.
+        unsafe { to.copy_from_nonoverlapping(from, length) };
     }
-    let mut ends = vec![0; spans.len() + 1];
-    let mut bytes = Vec::with_capacity(total + STRIDE);
-    let room = bytes.spare_capacity_mut();
+    let mut ends = Vec::with_capacity(spans.len() + 1);
+    let mut bytes = Vec::<u8>::with_capacity(total + STRIDE);
+    let room = bytes.as_mut_ptr();
+    let whole_strides_below = (source.len() + 1).saturating_sub(STRIDE);
     let mut filled = 0;
-    for (span, end) in spans.iter().zip(&mut ends[1..]) {
-        let onward = &source[span.start as usize..];
-        let length = span.length as usize;
-        match onward.first_chunk::<STRIDE>() {
-            Some(stride) if length <= STRIDE => _ = room[filled..filled + STRIDE].write_copy_of_slice(stride),
-            _ => copy_exactly(&onward[..length], &mut room[filled..]),
+    ends.push(0);
+    ends.extend(spans.iter().map(move |span| {
+        let start = span.start as usize;
+        let length = span.length() as usize;
+        // SAFETY: `filled` never passes `total`, so there is room for a stride or for this string.
+        unsafe {
+            if start < whole_strides_below && (STRIDE < LONGEST_STRIDE || length <= STRIDE) {
+                room.add(filled).copy_from_nonoverlapping(source.as_ptr().add(start), STRIDE);
+            } else {
+                copy_exactly(source.as_ptr().add(start), room.add(filled), length);
+            }
         }
         filled += length;
-        *end = filled as i32;
-    }
-    // SAFETY: each string was written where the one before it ended, and within the capacity.
-    unsafe { bytes.set_len(filled) };
+        filled as i32
+    }));
+    // SAFETY: each string was written where the one before it ended.
+    unsafe { bytes.set_len(total) };
     (ends, bytes)
 }
 

@@ -11,15 +11,41 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::comparable;
 use crate::dictionary::TextDictionary;
-use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
+use crate::masks::fill_nulls;
+use crate::strings::FlatStrings;
+use crate::{Layout, Numeric, Result, SegmentId, Type, Value, xxh3};
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
     debug_assert!(keys.iter().all(|(array, _)| array.len() == rows), "each key must have one value for each row");
-    let mut hashes = vec![0; rows];
-    for (array, ty) in keys {
+    let first = keys.first().and_then(|(array, ty)| hash_first_column(array, *ty));
+    let others = &keys[usize::from(first.is_some())..];
+    let mut hashes = first.unwrap_or_else(|| vec![0; rows]);
+    for (array, ty) in others {
         hash_column(array, *ty, &mut hashes)?;
     }
     Ok(hashes)
+}
+
+/// What [`hash_column`] makes of seeds that are all 0, for the usual types of key. One seed lets the loop be vectorised,
+/// and a dictionary's values be hashed once.
+fn hash_first_column(array: &ArrayRef, ty: Type) -> Option<Vec<u64>> {
+    fn integers<T: ArrowPrimitiveType<Native: Into<i64>>>(array: &ArrayRef) -> Vec<u64> {
+        array.as_primitive::<T>().values().iter().map(|&value| hash_integer(value.into(), 0)).collect()
+    }
+    let mut hashes = match ty.layout() {
+        _ if matches!(ty, Type::Decimal { scale: 1.., .. }) => return None,
+        Layout::I32 => integers::<Int32Type>(array),
+        Layout::I64 => integers::<Int64Type>(array),
+        Layout::Text | Layout::Bytes => xxh3::hash_strings(array),
+        _ => return None,
+    };
+    fill_nulls(&mut hashes, array.nulls(), 0);
+    Some(hashes)
+}
+
+#[inline(always)]
+fn hash_integer(value: i64, seed: u64) -> u64 {
+    xxh3::hash(&value.to_le_bytes(), seed)
 }
 
 pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
@@ -79,12 +105,13 @@ fn last_jump(hash: u64, octaves: u32) -> (u32, u32) {
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
     let scale = if let Type::Decimal { scale, .. } = ty { scale } else { 0 };
     let number = |mantissa: i128, seed| hash_number(Numeric::new(mantissa, scale), seed);
-    let whole = |value: i64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     let float = |value: f64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     match ty.layout() {
         Layout::Bool => mix(array.as_boolean(), hashes, |v, seed| number(v.into(), seed)),
-        Layout::I32 if scale == 0 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| whole(v.into(), seed)),
-        Layout::I64 if scale == 0 => mix(array.as_primitive::<Int64Type>(), hashes, whole),
+        Layout::I32 if scale == 0 => {
+            mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| hash_integer(v.into(), seed))
+        }
+        Layout::I64 if scale == 0 => mix(array.as_primitive::<Int64Type>(), hashes, hash_integer),
         Layout::I16 => mix(array.as_primitive::<Int16Type>(), hashes, |v, seed| number(v.into(), seed)),
         Layout::I32 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| number(v.into(), seed)),
         Layout::I64 => mix(array.as_primitive::<Int64Type>(), hashes, |v, seed| number(v.into(), seed)),
@@ -94,21 +121,17 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
         Layout::Numeric => {
             mix(array.as_primitive::<Decimal256Type>(), hashes, |v, seed| hash_number(Numeric::unpack(v), seed));
         }
-        // The first key has one seed for all rows, so a dictionary's values need only be hashed once.
-        Layout::Text
-            if let Some(text) = TextDictionary::of(array)
-                && text.values().len() < text.rows()
-                && hashes.iter().all(|&seed| seed == 0) =>
-        {
-            let known = hash_rows(&[(text.values().clone(), ty)], text.values().len())?;
-            mix(text.keys(), hashes, |key, _| known[key as usize]);
-        }
         Layout::Text if let Some(text) = TextDictionary::of(array) => {
             let values = text.values().as_string::<i32>();
-            mix(text.keys(), hashes, |key, seed| xxh3_64_with_seed(values.value(key as usize).as_bytes(), seed));
+            mix(text.keys(), hashes, |key, seed| xxh3::hash(values.value(key as usize).as_bytes(), seed));
         }
-        Layout::Text => mix(array.as_string::<i32>(), hashes, |v, seed| xxh3_64_with_seed(v.as_bytes(), seed)),
-        Layout::Bytes => mix(array.as_binary::<i32>(), hashes, xxh3_64_with_seed),
+        Layout::Text | Layout::Bytes if array.null_count() == 0 => {
+            for (seed, string) in hashes.iter_mut().zip(FlatStrings::of(array).iter()) {
+                *seed = xxh3::hash(string, *seed);
+            }
+        }
+        Layout::Text => mix(array.as_string::<i32>(), hashes, |v, seed| xxh3::hash(v.as_bytes(), seed)),
+        Layout::Bytes => mix(array.as_binary::<i32>(), hashes, xxh3::hash),
     }
     Ok(())
 }
@@ -160,6 +183,19 @@ mod tests {
             let coded = TextDictionary::new(keys, &values).unwrap().into_array();
             let twice = |text: ArrayRef| hash_rows(&[(text.clone(), Type::Text), (text, Type::Text)], rows as usize);
             assert_eq!(twice(crate::batch::flatten(&coded).unwrap()), twice(coded));
+        }
+    }
+
+    #[test]
+    fn a_first_key_hashes_as_any_other_would_with_the_seed_0() {
+        let numbers = [Value::Int(-7), Value::Null, Value::Int(1 << 30)];
+        let texts = [Value::Text("waybill 12".into()), Value::Null, Value::Text(String::new())];
+        let whole = Type::Decimal { precision: 12, scale: 0 };
+        for (values, ty) in [(&numbers, Type::Int4), (&numbers, Type::Int8), (&numbers, whole), (&texts, Type::Text)] {
+            let array = Value::to_array(ty.layout(), values.iter());
+            let mut expected = vec![0; 3];
+            hash_column(&array, ty, &mut expected).unwrap();
+            assert_eq!(hash_first_column(&array, ty), Some(expected));
         }
     }
 

@@ -27,6 +27,7 @@ mod types;
 mod value;
 pub mod version;
 pub mod vocabulary;
+pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;

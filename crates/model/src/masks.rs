@@ -40,6 +40,20 @@ fn top_bits(bytes: &[u8; 64]) -> u64 {
     bytes.iter().rev().fold(0, |word, byte| word << 1 | u64::from(byte >> 7))
 }
 
+/// How many of the first bytes are the same in both.
+#[inline(always)]
+pub fn common_prefix(a: &[u8; 32], b: &[u8; 32]) -> usize {
+    #[cfg(target_feature = "avx2")]
+    // SAFETY: AVX2 is enabled, and each load is of one whole array.
+    unsafe {
+        use std::arch::x86_64::*;
+        let equal = _mm256_cmpeq_epi8(_mm256_loadu_si256(a.as_ptr().cast()), _mm256_loadu_si256(b.as_ptr().cast()));
+        _mm256_movemask_epi8(equal).trailing_ones() as usize
+    }
+    #[cfg(not(target_feature = "avx2"))]
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
 /// Sets the value of each NULL row to `filler`.
 #[inline]
 pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: Option<&NullBuffer>, filler: T) {
@@ -72,13 +86,26 @@ pub fn with_nulls_filled<T: Copy>(values: &[T], nulls: Option<&NullBuffer>, fill
 /// The bits at these positions. A position beyond the last gives the last bit, of which there must be one.
 pub fn take_bits(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
     let last = bits.len().checked_sub(1).expect("there is a bit");
-    let first = bits.offset();
-    let bytes = &bits.values()[..=(first + last) / 8];
-    mask_of(positions, |position| {
-        let at = first + last.min(position as usize);
-        // SAFETY: `at` is at most `first + last`, whose byte is the last of `bytes`.
-        unsafe { bytes.get_unchecked(at / 8) >> (at % 8) & 1 == 1 }
-    })
+    let bytes = &bits.values()[bits.offset() / 8..=(bits.offset() + last) / 8];
+    let first = bits.offset() as u32 % 8;
+    let last = last.min(u32::MAX as usize - 8) as u32;
+    // Only the loop that fetches the bytes cannot be vectorised, so it does nothing else.
+    let word = |positions: &[u32; 64]| {
+        let places = positions.map(|position| first + last.min(position));
+        let mut fetched = [0u8; 64];
+        for (byte, place) in fetched.iter_mut().zip(std::hint::black_box(&places.map(|place| place / 8))) {
+            // SAFETY: no place is beyond `first + last`, whose byte is within `bytes`.
+            *byte = unsafe { *bytes.get_unchecked(*place as usize) };
+        }
+        let fetched = std::hint::black_box(&fetched);
+        top_bits(&std::array::from_fn(|row| (u32::from(fetched[row]) << (!places[row] % 8)) as u8))
+    };
+    let (chunks, rest) = positions.as_chunks::<64>();
+    let mut words = Vec::with_capacity(chunks.len() + 1);
+    words.extend(chunks.iter().map(word));
+    let bit = |place: u32| u64::from(bytes[place as usize / 8] >> (place % 8) & 1);
+    words.push(rest.iter().rfold(0, |word, &position| word << 1 | bit(first + last.min(position))));
+    BooleanBuffer::new(Buffer::from_vec(words), 0, positions.len())
 }
 
 #[cfg(test)]

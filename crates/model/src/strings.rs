@@ -3,20 +3,67 @@
 //! A checksum shows that these are what somebody wrote, but not that the writer was right. Arrow's arrays hand out
 //! `&str` without checking, so ill-formed ones would be undefined behaviour, and they are refused here.
 
-use arrow::array::GenericByteArray;
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray, GenericByteArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ByteArrayType, DataType};
+
+/// The strings of a flat array of text or bytes. Arrow has checked their offsets, so loops need not.
+#[derive(Clone, Copy)]
+pub struct FlatStrings<'a> {
+    offsets: &'a [i32],
+    bytes: &'a [u8],
+}
+
+impl<'a> FlatStrings<'a> {
+    pub fn of(array: &'a dyn Array) -> Self {
+        fn parts<T: ByteArrayType<Offset = i32>>(array: &GenericByteArray<T>) -> FlatStrings<'_> {
+            FlatStrings { offsets: array.value_offsets(), bytes: array.value_data() }
+        }
+        array.as_string_opt::<i32>().map_or_else(|| parts(array.as_binary::<i32>()), parts)
+    }
+
+    pub fn offsets(self) -> &'a [i32] {
+        self.offsets
+    }
+
+    /// The buffer that the offsets point into.
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Where a row's string is in [`Self::bytes`].
+    #[inline(always)]
+    pub fn span(self, row: usize) -> Range<usize> {
+        let end = self.offsets[row + 1];
+        self.offsets[row] as u32 as usize..end as u32 as usize
+    }
+
+    #[inline(always)]
+    pub fn spans(self) -> impl Iterator<Item = Range<usize>> {
+        let ends = self.offsets.iter().zip(&self.offsets[1..]);
+        ends.map(|(&start, &end)| start as u32 as usize..end as u32 as usize)
+    }
+
+    #[inline(always)]
+    pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
+        // SAFETY: an array's offsets ascend, and lie within its bytes.
+        self.spans().map(move |span| unsafe { self.bytes.get_unchecked(span) })
+    }
+}
 
 /// The running sums of some lengths. `None` if one is negative or they are too much for one array.
 pub fn offsets_of(lengths: &[i32]) -> Option<OffsetBuffer<i32>> {
     let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();
     i32::try_from(total).ok()?;
-    let mut offsets = vec![0; lengths.len() + 1];
+    let mut offsets = Vec::with_capacity(lengths.len() + 1);
+    offsets.push(0);
     let mut end = 0;
-    for (offset, length) in offsets[1..].iter_mut().zip(lengths) {
+    offsets.extend(lengths.iter().map(move |length| {
         end += length;
-        *offset = end;
-    }
+        end
+    }));
     // SAFETY: a negative length would have made the total too large, so the offsets ascend from zero.
     Some(unsafe { OffsetBuffer::new_unchecked(offsets.into()) })
 }

@@ -149,6 +149,7 @@ fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Opti
     let step = take_varint(input)? as i64;
     let mut out = Vec::with_capacity(positions.map_or(rows, <[u32]>::len));
     let mut scratch = [[0; 8]; FRAME_ROWS / 8];
+    let mut wide_scratch = None;
     for start in (0..rows).step_by(FRAME_ROWS) {
         let length = FRAME_ROWS.min(rows - start);
         let base = min.wrapping_add(step.wrapping_mul(take_varint(input)? as i64));
@@ -159,14 +160,26 @@ fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Opti
             return None;
         }
         let value = |number: u64| T::truncate(base.wrapping_add(step.wrapping_mul(number as i64)));
-        let wanted = positions.as_mut().map(|rest| take_below(rest, start + length));
+        let wanted = positions.as_mut().map(|rest| take_frame(rest, start + length));
         let in_frame = |row: &u32| *row as usize % FRAME_ROWS;
+        let is_whole_and_wide = length == FRAME_ROWS && (33..64).contains(&width);
         match wanted {
-            Some(wanted) if width > 32 || wanted.len() < FRAME_ROWS / 8 => {
+            Some(wanted) if wanted.len() < FRAME_ROWS / 8 || width > 32 && !is_whole_and_wide => {
                 out.extend(wanted.iter().map(|row| value(bits::get(packed, width, in_frame(row)))));
             }
             None if width == 64 => {
                 out.extend(packed.as_chunks().0[..length].iter().map(|bytes| value(u64::from_le_bytes(*bytes))));
+            }
+            _ if is_whole_and_wide => {
+                let groups = wide_scratch.get_or_insert([[0; 8]; FRAME_ROWS / 8]);
+                bits::unpack_wide(packed, width, groups);
+                let numbers = groups.as_flattened();
+                let plus_base = |number: u64| T::truncate(base.wrapping_add(number as i64));
+                match (wanted, step) {
+                    (None, 1) => out.extend(numbers.iter().map(|&number| plus_base(number))),
+                    (None, _) => out.extend(numbers.iter().map(|&number| value(number))),
+                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)]))),
+                }
             }
             None if width > 32 => out.extend((0..length).map(|row| value(bits::get(packed, width, row)))),
             _ => {
@@ -189,6 +202,16 @@ fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Opti
 pub(super) fn take_below<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
     let (below, rest) = positions.split_at(positions.partition_point(|&row| (row as usize) < end));
     *positions = rest;
+    below
+}
+
+/// The same for the positions of one frame. There are often none, and seldom more than it has rows.
+#[inline]
+fn take_frame<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
+    let is_past = |count: &usize| positions.get(*count).is_some_and(|&row| row as usize >= end);
+    let most = [0, FRAME_ROWS].into_iter().find(is_past).unwrap_or(positions.len());
+    let below = take_below(&mut &positions[..most], end);
+    *positions = &positions[below.len()..];
     below
 }
 

@@ -10,8 +10,6 @@ mod format;
 mod large;
 mod trial;
 
-use std::borrow::Cow;
-
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
@@ -20,9 +18,8 @@ use model::copying::prefetch;
 
 pub use self::large::{KeptMembers, LargeFilterBuilder};
 pub use self::trial::FilterTrial;
-use crate::bloom::string_member;
+use crate::bloom::string_members;
 use crate::mask::{and_not_null, mask_of};
-use crate::strings::Strings;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
 
 /// Up to this many keys are also kept as a list, which prunes blocks better than a Bloom filter can.
@@ -31,8 +28,7 @@ const MAX_LISTED: usize = 512;
 const SMALL_BITMAP_WORDS: usize = 4096;
 /// The most words of a bitmap that are looked at to judge one zone.
 const MAX_JUDGED_WORDS: usize = 256;
-/// A Bloom filter with more words than this is not in the cache, so each word is asked for some rows before it is read.
-const CACHED_WORDS: usize = 16 << 10;
+/// A large Bloom filter is not in the cache, so each word is asked for some rows before it is set.
 const LOOKAHEAD: usize = 48;
 const BLOOM_BITS_PER_KEY: usize = 16;
 /// A Bloom filter with more of its bits set than this lets too much through to be worth testing.
@@ -157,7 +153,7 @@ impl KeyFilterBuilder {
         let ordered = without_nulls(order_keys(keys), keys);
         self.filter.widen(bounds(&ordered), Some(&ordered));
         if self.kept.is_some() || !matches!(self.filter.members, Members::Any) {
-            self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
+            self.wait(&if self.filter.hashed { without_nulls(string_members(keys), keys) } else { ordered });
         }
     }
 
@@ -343,7 +339,9 @@ impl KeyFilter {
         let mask = match Layout::of(array) {
             Layout::I16 => self.select_members(array.as_primitive::<Int16Type>().values()),
             Layout::I32 => self.select_members(array.as_primitive::<Int32Type>().values()),
-            _ if self.hashed && matches!(self.members, Members::Bloom(_)) => self.select_members(&hashes(array)),
+            _ if self.hashed && matches!(self.members, Members::Bloom(_)) => {
+                self.select_members(&string_members(array))
+            }
             _ => self.select_members(&order_keys(array)),
         };
         let mask = and_not_null(mask, array);
@@ -362,22 +360,15 @@ impl KeyFilter {
                     (word <= last) & (words[word.min(last)] >> (member & 63) & 1 == 1)
                 })
             }
-            Members::Bloom(words) if words.len() > CACHED_WORDS => {
+            Members::Bloom(words) => {
                 let hashes: Vec<u64> = values.iter().map(|&value| bloom_hash(value.into())).collect();
-                // A loop that does nothing else has many loads in flight at once.
+                // A loop that does nothing else has many loads in flight at once, and the others can be vectorised.
                 let mask = words.len() - 1;
-                let fetch = |(row, &hash): (usize, &u64)| {
-                    prefetch(words, hashes.get(row + LOOKAHEAD).map_or(0, |&ahead| word_of(ahead) & mask));
-                    words[word_of(hash) & mask]
-                };
-                let mut lacking: Vec<u64> = hashes.iter().enumerate().map(fetch).collect();
+                let words = &words[..=mask];
+                let mut lacking: Vec<u64> = hashes.iter().map(move |&hash| words[word_of(hash) & mask]).collect();
                 lacking.iter_mut().zip(&hashes).for_each(|(word, &hash)| *word = !*word & bits_of(hash));
                 mask_of(&lacking, |bits| bits == 0)
             }
-            Members::Bloom(words) => mask_of(values, |value| {
-                let (word, bits) = bloom_bits(value.into(), words.len());
-                words[word] & bits == bits
-            }),
         }
     }
 }
@@ -469,25 +460,17 @@ pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
     let mut combined = vec![0_i64; parts[0].len()];
     let mut nulls = None;
     for part in parts {
-        let members =
-            if matches!(Layout::of(part), Layout::Text | Layout::Bytes) { hashes(part) } else { order_keys(part) };
+        let members = if matches!(Layout::of(part), Layout::Text | Layout::Bytes) {
+            string_members(part)
+        } else {
+            order_keys(part)
+        };
         for (hash, member) in combined.iter_mut().zip(members.iter()) {
             *hash = (hash.rotate_left(29) ^ member).wrapping_mul(0x2545_f491_4f6c_dd1d);
         }
         nulls = NullBuffer::union(nulls.as_ref(), part.nulls());
     }
     Int64Array::new(combined.into(), nulls)
-}
-
-fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {
-    Strings::map(strings, string_member).into()
-}
-
-/// A member's word, and its bits in that word.
-#[inline]
-fn bloom_bits(member: i64, words: usize) -> (usize, u64) {
-    let hash = bloom_hash(member);
-    (word_of(hash) & (words - 1), bits_of(hash))
 }
 
 #[inline]

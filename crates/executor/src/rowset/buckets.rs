@@ -13,18 +13,20 @@ use memory::{Account, Reservation};
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
-use super::key::hash_into;
+use super::key::hash_keys;
 use super::partition_store::{PartitionBatches, PartitionStore, charge};
 use super::placement::{PARTITIONS, Placement};
 use super::scatter::Scatter;
 use super::spool::compact;
-use super::{block, may_hold, mix};
+use super::{block, may_hold, one_of};
 use crate::operator::Writer;
 
 /// A [`Distributor`] may buffer this many bytes even if the broker lends it no memory. With spare memory it buffers up
 /// to `MOST_GATHERED`.
 pub const LEAST_GATHERED: usize = 256 << 10;
 const MOST_GATHERED: usize = 1 << 20;
+/// It is far from the seeds of joins and of grouping tables, which may be given the rows of one bucket.
+const SEED: u64 = 1 << 32;
 
 pub struct Buckets {
     division: Division,
@@ -102,13 +104,8 @@ impl Buckets {
             Division::Keys(keys) => keys,
             Division::Placement(placement) => return placement.partitions(batch),
         };
-        let mut hashes = vec![mix(self.level.into()); batch.rows()];
-        for &key in keys {
-            hash_into(batch.column(key), &mut hashes)?;
-        }
-        // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
-        let bucket = |hash: u64| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - PARTITIONS.ilog2())) as u16;
-        Ok(hashes.into_iter().map(bucket).collect())
+        let hashes = hash_keys(keys.iter().map(|&key| batch.column(key)), SEED + u64::from(self.level), batch.rows());
+        Ok(hashes.into_iter().map(|hash| one_of(PARTITIONS, hash)).collect())
     }
 }
 

@@ -29,12 +29,6 @@ fn spread(tag: u128) -> usize {
     mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
 }
 
-/// A hash of one of the strings. Short ones take no branch that depends on their length.
-#[inline(always)]
-pub(super) fn hash_at(strings: &BinaryArray, row: usize) -> u64 {
-    spread(tag_of(strings, row)) as u64
-}
-
 #[inline(always)]
 fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
     let offsets = strings.value_offsets();

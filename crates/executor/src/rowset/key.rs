@@ -14,11 +14,13 @@ use model::batch::{comparable, flatten};
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::masks::{self, mask_of, with_nulls_filled};
+use model::strings::FlatStrings;
 use model::{Batch, Layout, Result};
 
-use super::interner::hash_at;
+use super::block::longest_string;
 use super::mix;
 use super::projection::Projection;
+use super::short_text::TextHasher;
 
 pub type Lane = ScalarBuffer<i64>;
 
@@ -169,32 +171,46 @@ impl Key {
     }
 }
 
-/// Mixes each row's value into its hash. A dictionary's values are hashed once, if that is less work.
-pub fn hash_into(array: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
-    /// Any number would do, but 0 would put NULL with the commonest value.
-    const NULL: i64 = 0x3c6e_f372_fe94_f82b;
+/// A hash of each row's keys. Hashes with different seeds are independent of each other, and of the hash that picked the
+/// segment. An integer hashes alike at any width.
+pub fn hash_keys<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, seed: u64, rows: usize) -> Vec<u64> {
+    let mut hashes = vec![mix(seed); rows];
+    keys.into_iter().for_each(|key| hash_into(key, seed, &mut hashes));
+    hashes
+}
+
+fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
+    fn mix_in<T: Copy>(hashes: &mut [u64], values: &[T], word: impl Fn(T) -> u64) {
+        hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = mix(*hash ^ word(value)));
+    }
+    // It depends on the seed, so that a value which collides with NULL does so under one seed only.
+    let null = mix(!seed);
     let nulls = nulls_of(array);
-    let each = |strings: &BinaryArray| (0..strings.len()).map(|row| hash_at(strings, row)).collect::<Vec<_>>();
-    let mut own = match (TextDictionary::of(array), Layout::of(array)) {
-        (Some(text), _) if text.values().len() < text.rows() => {
-            look_up(&each(&as_bytes(text.values())), text.keys().values(), |hash| hash)
+    match Layout::of(array) {
+        Layout::Text | Layout::Bytes => {
+            let mut own = hash_strings(array, TextHasher::new(seed));
+            masks::fill_nulls(&mut own, nulls, null);
+            mix_in(hashes, &own, |hash| hash);
         }
-        (Some(text), _) => {
-            let strings = as_bytes(text.values());
-            text.keys().values().iter().map(|&key| hash_at(&strings, key as usize)).collect()
+        Layout::I32 if nulls.is_none() => {
+            mix_in(hashes, array.as_primitive::<Int32Type>().values(), |value| i64::from(value) as u64)
         }
-        (None, Layout::Text | Layout::Bytes) => each(&as_bytes(array)),
-        (None, _) => {
-            for lane in lanes(array) {
-                let lane = fill_nulls(&lane, nulls, NULL);
-                hashes.iter_mut().zip(lane.iter()).for_each(|(hash, &value)| *hash = mix(*hash ^ value as u64));
-            }
-            return Ok(());
-        }
+        _ => lanes(array).iter().for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
+    }
+}
+
+/// A dictionary's values are hashed once, if that is less work.
+fn hash_strings(array: &ArrayRef, hasher: TextHasher) -> Vec<u64> {
+    let Some(text) = TextDictionary::of(array) else {
+        let strings = FlatStrings::of(array);
+        return hasher.hash_all(strings.bytes(), strings.spans(), longest_string(strings.offsets()));
     };
-    masks::fill_nulls(&mut own, nulls, NULL as u64);
-    hashes.iter_mut().zip(own).for_each(|(hash, own)| *hash = mix(*hash ^ own));
-    Ok(())
+    if text.values().len() < text.rows() {
+        return look_up(&hash_strings(text.values(), hasher), text.keys().values(), |hash| hash);
+    }
+    let strings = FlatStrings::of(text.values());
+    let spans = text.keys().values().iter().map(move |&key| strings.span(key as usize));
+    hasher.hash_all(strings.bytes(), spans, usize::MAX)
 }
 
 pub fn compare_rows(left: &[Key], left_row: usize, right: &[Key], right_row: usize, order: &[Order]) -> Ordering {
@@ -233,7 +249,9 @@ pub fn nulls_of(array: &ArrayRef) -> Option<&NullBuffer> {
 
 /// Flat text or bytes, as bytes.
 pub fn as_bytes(array: &ArrayRef) -> BinaryArray {
-    array.as_string_opt::<i32>().map_or_else(|| array.as_binary().clone(), |text| text.clone().into())
+    let Some(text) = array.as_string_opt::<i32>() else { return array.as_binary().clone() };
+    // SAFETY: these are the parts of a valid array. Arrow's own conversion takes several allocations.
+    unsafe { BinaryArray::new_unchecked(text.offsets().clone(), text.values().clone(), text.nulls().cloned()) }
 }
 
 pub fn fill_nulls(lane: &Lane, nulls: Option<&NullBuffer>, filler: i64) -> Lane {

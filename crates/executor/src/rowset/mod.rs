@@ -14,6 +14,7 @@ pub mod projection;
 #[cfg(test)]
 pub mod samples;
 pub mod scatter;
+pub mod short_text;
 pub mod spool;
 pub mod tape;
 
@@ -35,6 +36,12 @@ pub fn may_hold(reservation: &mut Reservation, bytes: usize, floor: usize) -> Re
 pub fn mix(value: u64) -> u64 {
     let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
     (product >> 64) as u64 ^ product as u64
+}
+
+/// Chooses among so many partitions by the high bits of a product: consecutive integers differ too regularly in [`mix`] alone.
+#[inline(always)]
+pub fn one_of(partitions: usize, hash: u64) -> u16 {
+    (((hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 48) as u32 * partitions as u32) >> 16) as u16
 }
 
 /// So many rows' worth of scattered cache lines can be asked for, and still be in the first cache when they are used.

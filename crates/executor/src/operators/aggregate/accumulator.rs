@@ -186,9 +186,12 @@ impl<F: Fold> States<F> {
             ids: &[[u32; 8]],
             heap: &mut usize,
         ) {
+            let greatest = ids.as_flattened().iter().fold(0, |greatest, &id| greatest.max(id));
+            assert!(ids.is_empty() || (greatest as usize) < states.count(), "every group has a state");
             for (ids, first) in ids.iter().zip((0..).step_by(8)) {
                 for (row, &id) in (first..).zip(ids) {
-                    let state = &mut states[id as usize];
+                    // SAFETY: no id is above the greatest.
+                    let state = unsafe { states.get_unchecked_mut(id as usize) };
                     *heap -= F::heap_bytes(state);
                     fold.add(state, values, row);
                     *heap += F::heap_bytes(state);

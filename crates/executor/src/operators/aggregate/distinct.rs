@@ -1,13 +1,14 @@
 //! Computes the DISTINCT counts and sums of one bucket by hashing, beside any plain folds.
 //!
 //! As rows come, a [`Table`] finds their groups and computes the plain folds, and the rows are kept. At the end, each
-//! DISTINCT argument in turn gets a hash set of row numbers, which picks out the rows whose value is new to their group.
-//! So only one set is in the cache at a time, and it holds no values of its own.
+//! DISTINCT argument in turn gets a hash set, which picks out the rows whose value is new to their group. So only one set
+//! is in the cache at a time. Its entries are single words: a row's number, and a *tag* for its group and value.
 //!
 //! Such results cannot be combined, so nothing can be output early. If a bucket outgrows its memory, its rows are
 //! [given back](DistinctTable::into_rows), to be divided further or sorted.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -15,24 +16,30 @@ use arrow::buffer::BooleanBuffer;
 use expr::{Aggregate, AggregateFunction};
 use memory::Reservation;
 use model::batch::{concat, flat_bytes};
-use model::{Batch, Result};
+use model::copying::positions_of;
+use model::masks::{self, mask_of};
+use model::{Batch, Layout, Result};
 
 use super::Aggregation;
 use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::key_rows::Comparable;
 use super::table::{AggregateSpec, Call, LEAST_TABLE_BYTES, Table};
 use crate::operator::Setup;
-use crate::rowset::key::hash_into;
-use crate::rowset::{may_hold, mix, prefetch};
+use crate::rowset::key::{bits_for, fill_nulls, first_valid, hash_keys, lanes, nulls_of, range_of};
+use crate::rowset::{may_hold, prefetch};
 
 /// More rows than this would make the last step too long for one call.
 const MOST_ROWS: usize = 512 << 10;
-/// A row's group, hash and slots in a set.
-const SCRATCH_BYTES: usize = 28;
+/// A row's group, tag and slots in a set.
+const SCRATCH_BYTES: usize = 48;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
 const LOOKAHEAD: usize = 16;
-const VACANT: u32 = u32::MAX;
+/// An entry of a set has a row's number in so many bits, beneath its tag. No row's number has them all set.
+const ROW_BITS: u32 = MOST_ROWS.ilog2() + 1;
+const TAG_BITS: u32 = u64::BITS - ROW_BITS;
+const VACANT: u64 = u64::MAX;
+const SEED: u64 = 1 << 33;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
@@ -126,7 +133,7 @@ impl DistinctTable {
             Accumulators::new(&self.distinct_calls.iter().map(|call| call.signature).collect::<Vec<_>>())?;
         for (index, arguments) in self.arguments.iter_mut().enumerate() {
             let values = concat(&std::mem::take(arguments))?;
-            accumulators.update(index, group_ids, Some(&values), Some(&first_in_their_groups(&values, &ids)?));
+            accumulators.update(index, group_ids, Some(&values), Some(&first_in_their_groups(&values, &ids)));
         }
         let results = Batch::new(accumulators.finish(group_ids.groups)?, group_ids.groups);
 
@@ -153,30 +160,102 @@ impl DistinctTable {
     }
 }
 
-/// Which rows are the first of their group to have their value. No NULL is.
-fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> Result<BooleanBuffer> {
-    let mut hashes: Vec<u64> = ids.iter().map(|&id| mix(id.into())).collect();
-    hash_into(values, &mut hashes)?;
+/// Which rows are the first of their group to have their value. What it says of a NULL means nothing.
+fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> BooleanBuffer {
+    if let Some(tags) = exact_tags(values, ids) {
+        return mask_of(&distances_to_first(&tags), |distance| distance == 0);
+    }
+    let mut tags = hash_keys([values], SEED, ids.len());
+    for (tag, &id) in tags.iter_mut().zip(ids) {
+        *tag = (*tag ^ u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> ROW_BITS;
+    }
+    first_by_hashed_tags(values, ids, &tags)
+}
+
+/// Tags that are equal only if their rows' groups and values are, if the values are integers with a short range.
+fn exact_tags(values: &ArrayRef, ids: &[u32]) -> Option<Vec<u64>> {
+    if !matches!(Layout::of(values), Layout::I16 | Layout::I32 | Layout::I64) {
+        return None;
+    }
+    let nulls = nulls_of(values);
+    let lane = &lanes(values)[0];
+    let lane = fill_nulls(lane, nulls, first_valid(lane, nulls));
+    let (least, greatest) = range_of(&lane);
+    // The id after the last is for the NULLs of all groups.
+    let spare_id = ids.iter().fold(0, |greatest, &id| greatest.max(id)) + 1;
+    let id_bits = bits_for(spare_id.into());
+    if bits_for(greatest.abs_diff(least)) + id_bits > TAG_BITS {
+        return None;
+    }
+    let tag = |(&value, &id): (&i64, &u32)| (value.wrapping_sub(least) as u64) << id_bits | u64::from(id);
+    let mut tags: Vec<u64> = lane.iter().zip(ids).map(tag).collect();
+    masks::fill_nulls(&mut tags, nulls, spare_id.into());
+    Some(tags)
+}
+
+fn first_by_hashed_tags(values: &ArrayRef, ids: &[u32], tags: &[u64]) -> BooleanBuffer {
+    let mut distances = distances_to_first(tags);
     let values = Comparable::new(values);
-    // A slot holds the number of a row.
-    let mut slots = vec![VACANT; (2 * ids.len()).next_power_of_two()];
-    let mask = slots.len() - 1;
-    Ok(BooleanBuffer::collect_bool(ids.len(), |row| {
-        if let Some(&later) = hashes.get(row + LOOKAHEAD) {
-            prefetch(&slots, later as usize & mask);
+    for row in positions_of(&mask_of(&distances, |distance| distance > 0)) {
+        let row = row as usize;
+        let is_same = |earlier: usize| (ids[earlier] == ids[row]) & values.equals(earlier, &values, row);
+        let first = row - distances[row] as usize;
+        // The search is needed only if two hashes collide, as they do in about one large bucket in a thousand.
+        if !is_same(first) && !(first..row).any(|earlier| tags[earlier] == tags[row] && is_same(earlier)) {
+            distances[row] = 0;
         }
-        if values.is_null(row) {
-            return false;
-        }
-        let mut slot = hashes[row] as usize & mask;
-        while slots[slot] != VACANT {
-            let earlier = slots[slot] as usize;
-            if ids[earlier] == ids[row] && values.equals(earlier, &values, row) {
-                return false;
+    }
+    mask_of(&distances, |distance| distance == 0)
+}
+
+/// For each row, how far back the first row with the same tag is.
+fn distances_to_first(tags: &[u64]) -> Vec<u32> {
+    assert!(tags.len() <= MOST_ROWS, "a row's number must fit beneath its tag");
+    let slot_bits = (2 * tags.len()).next_power_of_two().ilog2();
+    let mask = (1 << slot_bits) - 1;
+    let mut slots = vec![VACANT; mask + 1];
+    let slots = &mut slots[..=mask];
+    let home = |&tag: &u64| ((tag ^ tag >> 21).wrapping_mul(0xd6e8_feb8_6659_fd93) >> (u64::BITS - slot_bits)) as u32;
+    let homes: Vec<u32> = tags.iter().map(home).chain([0; LOOKAHEAD]).collect();
+    let rows = tags.iter().zip(&homes).zip(&homes[LOOKAHEAD..]).enumerate();
+    let distance = move |(row, ((&tag, &home), &ahead)): (usize, ((&u64, &u32), &u32))| {
+        prefetch(slots, ahead as usize);
+        // A vacant slot reads as the row's own entry, so only a collision takes a branch.
+        let own = tag << ROW_BITS | row as u64;
+        let mut slot = home as usize;
+        loop {
+            let entry = &mut slots[slot & mask];
+            let first = select_unpredictable(*entry == VACANT, own, *entry);
+            if first >> ROW_BITS == tag {
+                *entry = first;
+                return (own - first) as u32;
             }
-            slot = (slot + 1) & mask;
+            slot += 1;
         }
-        slots[slot] = row as u32;
-        true
-    }))
+    };
+    rows.map(distance).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, StringArray};
+
+    use super::*;
+
+    #[test]
+    fn values_whose_tags_collide_are_still_told_apart() {
+        let values: ArrayRef = Arc::new(StringArray::from(vec!["a", "b", "b", "a", "b", "c"]));
+        let firsts = first_by_hashed_tags(&values, &[0, 0, 0, 0, 1, 0], &[(1 << TAG_BITS) - 1; 6]);
+        assert_eq!(firsts.set_indices().collect::<Vec<_>>(), [0, 1, 4, 5]);
+    }
+
+    #[test]
+    fn a_null_hides_no_integer_whatever_their_range() {
+        for far in [9, 1 << 41, 1 << 42, 1 << 43, i64::MAX] {
+            let values = [None, Some(-3), None, Some(far), Some(-3), Some(-3), Some(far)];
+            let firsts =
+                first_in_their_groups(&(Arc::new(Int64Array::from(values.to_vec())) as _), &[0, 0, 1, 0, 1, 0, 0]);
+            assert_eq!(firsts.set_indices().filter(|&row| values[row].is_some()).collect::<Vec<_>>(), [1, 3, 4]);
+        }
+    }
 }

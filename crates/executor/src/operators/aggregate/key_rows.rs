@@ -14,9 +14,9 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result};
 
-use crate::rowset::key::{as_bytes, hash_into, lanes, nulls_of, same_bytes};
-use crate::rowset::prefetch;
+use crate::rowset::key::{as_bytes, hash_keys, lanes, nulls_of};
 use crate::rowset::spool::compact;
+use crate::rowset::{prefetch, short_text};
 
 const LOOKAHEAD: usize = 16;
 /// It differs from the seeds by which rows were put into buckets.
@@ -66,8 +66,7 @@ impl KeyRows {
 
     /// Sets `ids` to the group of each of the rows.
     pub fn assign(&mut self, keys: &Batch, ids: &mut Vec<u32>) -> Result<()> {
-        let mut hashes = vec![SEED; keys.rows()];
-        keys.columns().iter().try_for_each(|key| hash_into(key, &mut hashes))?;
+        let hashes = hash_keys(keys.columns(), SEED, keys.rows());
         let hashes: Vec<u32> = hashes.into_iter().map(|hash| (hash >> 32) as u32).collect();
         self.assign_hashed(keys, &hashes, ids)
     }
@@ -222,20 +221,26 @@ impl Comparable {
     /// Whether two values of one layout are not distinct.
     #[inline(always)]
     pub fn equals(&self, row: usize, other: &Self, other_row: usize) -> bool {
-        if self.is_null(row) || other.is_null(other_row) {
-            return self.is_null(row) == other.is_null(other_row);
-        }
-        let position =
-            |keys: &Option<ScalarBuffer<u32>>, row: usize| keys.as_ref().map_or(row, |keys| keys[row] as usize);
-        match (&self.values, &other.values) {
+        let span = |strings: &BinaryArray, keys: &Option<ScalarBuffer<u32>>, row: usize| {
+            let position = keys.as_ref().map_or(row, |keys| keys[row] as usize);
+            let ends = &strings.value_offsets()[position..position + 2];
+            ends[0] as usize..ends[1] as usize
+        };
+        // What is beneath a NULL is compared too, since a branch on NULLs cannot be predicted.
+        let are_equal = match (&self.values, &other.values) {
             (Values::Lanes(own), Values::Lanes(others)) => {
-                own.iter().zip(others).all(|(own, others)| own[row] == others[other_row])
+                own.iter().zip(others).fold(true, |equal, (own, others)| equal & (own[row] == others[other_row]))
             }
-            (Values::Strings(own, keys), Values::Strings(others, other_keys)) => {
-                same_bytes(own.value(position(keys, row)), others.value(position(other_keys, other_row)))
-            }
+            (Values::Strings(own, keys), Values::Strings(others, other_keys)) => short_text::are_equal(
+                own.value_data(),
+                span(own, keys, row),
+                others.value_data(),
+                span(others, other_keys, other_row),
+            ),
             _ => unreachable!("only values of one layout are compared"),
-        }
+        };
+        let is_null = self.is_null(row);
+        (is_null == other.is_null(other_row)) & (is_null | are_equal)
     }
 
     /// The most that it holds besides its array.

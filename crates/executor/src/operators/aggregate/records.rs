@@ -105,6 +105,20 @@ impl<'a, T> From<&'a mut [T]> for Strided<'a, T> {
     }
 }
 
+impl<T> Strided<'_, T> {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// # Safety
+    /// The position is below [`Self::count`].
+    #[inline(always)]
+    pub unsafe fn get_unchecked_mut(&mut self, position: usize) -> &mut T {
+        // SAFETY: this is an element of a borrowed slice, or a field of a borrowed record, and the borrow is exclusive.
+        unsafe { &mut *self.first.byte_add(position * self.stride) }
+    }
+}
+
 impl<T> Index<usize> for Strided<'_, T> {
     type Output = T;
 
@@ -120,8 +134,8 @@ impl<T> IndexMut<usize> for Strided<'_, T> {
     #[inline(always)]
     fn index_mut(&mut self, position: usize) -> &mut T {
         assert!(position < self.count);
-        // SAFETY: as for `index`, and the borrow is exclusive.
-        unsafe { &mut *self.first.byte_add(position * self.stride) }
+        // SAFETY: the position has just been checked.
+        unsafe { self.get_unchecked_mut(position) }
     }
 }
 

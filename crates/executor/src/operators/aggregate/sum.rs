@@ -26,7 +26,11 @@ fn check_digits(mut sums: impl Iterator<Item = i128>) -> Result<()> {
 
 fn finish_exact(sums: Vec<i128>, layout: Layout, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     if layout == Layout::I128 {
-        check_digits(sums.iter().copied())?;
+        // This test of the top halves is vectorised, and nearly always enough.
+        let large_bits = sums.iter().fold(0, |bits, sum| bits | ((sum >> 64) as u64).wrapping_add(1 << 61) >> 62);
+        if large_bits != 0 {
+            check_digits(sums.iter().copied())?;
+        }
         return Ok(Arc::new(Decimal128Array::new(sums.into(), nulls)));
     }
     if sums.iter().any(|&sum| i64::try_from(sum).is_err()) {

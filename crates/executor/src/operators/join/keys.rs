@@ -6,20 +6,17 @@
 //!
 //! Invariant: equal keys have equal codes, and a row that can match nothing may have [`NO_CODE`].
 
-use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Int16Type, Int32Type, Int64Type, ToByteSlice};
-use foldhash::fast::FixedState;
 use model::Layout;
 use model::copying::positions_of;
 use model::dictionary::TextDictionary;
 
-use super::short_text;
-use crate::rowset::key::same_bytes;
-use crate::rowset::{CACHED_ROWS, mix, prefetch};
+use crate::rowset::key::{hash_keys, same_bytes};
+use crate::rowset::{CACHED_ROWS, prefetch, short_text};
 
 /// Above every real code.
 pub const NO_CODE: u64 = u64::MAX;
@@ -134,7 +131,7 @@ impl Coding {
                 }
             },
             Coding::Hashed { seed } => {
-                hash(keys, *seed, rows, codes);
+                *codes = hash_keys(keys, *seed, rows);
                 codes.iter_mut().for_each(|code| *code >>= 1);
                 for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
                     null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);
@@ -170,59 +167,6 @@ impl Digit {
 
 fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
     nulls.map_or(Vec::new(), |nulls| positions_of(&!nulls.inner())).into_iter().map(|row| row as usize)
-}
-
-/// Hashes with different seeds are independent of each other, and of the hash that picked the segment.
-pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
-    let state = FixedState::with_seed(seed);
-    let seeds = [2u8, 3, 4, 5].map(|number| mix(state.hash_one(number)));
-    let of_bytes = |bytes: &[u8]| {
-        let mut hasher = state.build_hasher();
-        hasher.write(bytes);
-        hasher.finish()
-    };
-    let of_text = |data: &[u8], span: Range<usize>| match short_text::words(data, span.clone()) {
-        Some(words) => short_text::hash(words, span.len(), &seeds),
-        None => of_bytes(&data[span]),
-    };
-    hashes.clear();
-    hashes.resize(rows, 0);
-    for key in keys {
-        let mut words: Vec<u64> = if is_integer(Layout::of(key)) {
-            with_integers!(key, values => values.map(|value| value as u64).collect())
-        } else {
-            let values = Bytes::of(key);
-            let of_entry = |entry: usize| match values.entries {
-                Entries::Variable { data, offsets } => of_text(data, span_of(offsets, entry)),
-                _ => of_bytes(values.entry(entry)),
-            };
-            match values.positions {
-                // A small dictionary is hashed once, not once for each row.
-                Some(positions) if values.len() <= rows / 2 => {
-                    let known: Vec<u64> = (0..values.len()).map(of_entry).collect();
-                    positions.iter().map(|&entry| known.get(entry as usize).copied().unwrap_or(0)).collect()
-                }
-                // The entry beneath a NULL may be out of bounds.
-                Some(positions) => {
-                    let entries = positions.iter().map(|&entry| entry as usize);
-                    entries.map(|entry| if entry < values.len() { of_entry(entry) } else { 0 }).collect()
-                }
-                None if let Entries::Variable { data, offsets } = values.entries => {
-                    let mut words = vec![0; rows];
-                    for (word, ends) in words.iter_mut().zip(offsets.windows(2)) {
-                        *word = of_text(data, span_of(ends, 0));
-                    }
-                    words
-                }
-                None => (0..rows).map(of_entry).collect(),
-            }
-        };
-        let salt = state.hash_one(1u8);
-        // It depends on the seed, so that a value which collides with NULL does so under one seed only.
-        let null = state.hash_one(0u8);
-        null_rows(key.nulls()).for_each(|row| words[row] = null);
-        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(mix(word ^ salt) ^ *hash));
-    }
 }
 
 /// Sets `partners[row]` to [`NONE`] unless that row of `build` has the same keys as `row` of `probe`.
@@ -277,7 +221,6 @@ fn drop_unequal_strings(probe: &Bytes, build: &Bytes, partners: &mut [u32]) -> O
         for (span, &row) in spans.iter_mut().zip(&rows[..count]) {
             *span = span_of(right_offsets, build.position(partners[row] as usize));
             prefetch(right, span.start);
-            prefetch(right, span.start + 31);
         }
         for (other, &row) in spans.iter().zip(&rows[..count]) {
             if !short_text::are_equal(left, span_of(left_offsets, probe.position(first + row)), right, other.clone()) {

@@ -5,6 +5,8 @@
 //!
 //! Invariant: a code that is not in its own line is in a later one, and all the lines before that have overflowed.
 
+use std::hint::select_unpredictable;
+
 use super::keys::{NO_CODE, NONE};
 use crate::rowset::prefetch;
 
@@ -23,11 +25,11 @@ pub struct Line {
 pub struct Lines(Vec<Line>);
 
 impl Line {
-    /// An empty entry has [`NO_CODE`] and [`NONE`], which has every bit set.
+    /// An empty entry has [`NO_CODE`] and [`NONE`].
     #[inline(always)]
     fn group_of(&self, code: u64) -> u32 {
-        let entries = self.codes.iter().zip(self.groups);
-        entries.fold(NONE, |found, (&own, group)| found & (group | u32::from(own == code).wrapping_sub(1)))
+        let entries = self.codes.iter().zip(&self.groups);
+        entries.fold(NONE, |found, (&own, &group)| select_unpredictable(own == code, group, found))
     }
 }
 
@@ -71,18 +73,27 @@ impl Lines {
     /// Appends each code's group, or [`NONE`].
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         let homes = self.homes(codes);
-        groups.extend(codes.iter().zip(&homes).zip(&homes[LOOKAHEAD..]).map(|((&code, &home), &ahead)| {
-            prefetch(&self.0, ahead as usize);
-            let mut place = home as usize;
-            loop {
-                let found = self.0[place].group_of(code);
-                if (found != NONE) | !self.0[place].has_overflowed {
-                    return found;
-                }
-                std::hint::cold_path();
-                place = (place + 1) % self.0.len();
-            }
+        let lines = &self.0[..];
+        groups.extend(codes.iter().zip(&homes).zip(&homes[LOOKAHEAD..]).map(move |((&code, &home), &ahead)| {
+            prefetch(lines, ahead as usize);
+            let line = &lines[home as usize];
+            let found = line.group_of(code);
+            // One test of both, since whether a code is found cannot be predicted.
+            let is_elsewhere = u64::from(found) + u64::from(line.has_overflowed) > u64::from(NONE);
+            if is_elsewhere { self.find_after(home as usize, code) } else { found }
         }));
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn find_after(&self, mut place: usize, code: u64) -> u32 {
+        loop {
+            place = if place + 1 == self.0.len() { 0 } else { place + 1 };
+            let found = self.0[place].group_of(code);
+            if found != NONE || !self.0[place].has_overflowed {
+                return found;
+            }
+        }
     }
 
     /// Each code's own line, and a few more numbers to look ahead to.

@@ -25,7 +25,6 @@ mod pairs;
 mod partitions;
 mod prefilter;
 mod probe;
-mod short_text;
 mod spec;
 mod spill;
 mod table;

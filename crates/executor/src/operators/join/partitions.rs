@@ -11,12 +11,12 @@ use memory::{Account, Reservation};
 use model::distribution::hash_rows;
 use model::{Batch, Result};
 
-use super::keys;
 use super::spec::Side;
-use crate::rowset::may_hold;
+use crate::rowset::key::hash_keys;
 use crate::rowset::partition_store::{PartitionStore, charge, next_runs};
 use crate::rowset::placement::{PARTITIONS, partition_of};
 use crate::rowset::scatter::Scatter;
+use crate::rowset::{may_hold, one_of};
 
 /// What is gathered before it is split and stored, even if the broker lends nothing.
 pub const BUFFER_BYTES: usize = 512 << 10;
@@ -59,7 +59,6 @@ pub struct Splitter {
     /// Arranged batches that came sorted by partition.
     messages: Vec<NarrowBatch>,
     message_bytes: usize,
-    hashes: Vec<u64>,
     held: Reservation,
 }
 
@@ -68,7 +67,7 @@ impl Splitter {
         let mut held = memory.require(BUFFER_BYTES)?;
         may_hold(&mut held, (partitions.count() * PIECE_BYTES).max(BUFFER_BYTES), BUFFER_BYTES)?;
         let buffer = Scatter::new(partitions.count());
-        Ok(Self { partitions, buffer, messages: Vec::new(), message_bytes: 0, hashes: Vec::new(), held })
+        Ok(Self { partitions, buffer, messages: Vec::new(), message_bytes: 0, held })
     }
 
     /// The partitions below `together` are sure to stay in memory, and need not be told apart.
@@ -78,9 +77,9 @@ impl Splitter {
             hash_rows(&keys, batch.rows())?.into_iter().map(partition_of).collect()
         } else {
             // Tables take their seeds from 0 upwards.
-            keys::hash(&side.keys_of(batch), !self.partitions.depth, batch.rows(), &mut self.hashes);
-            let mask = self.partitions.count() as u16 - 1;
-            self.hashes.iter().map(|hash| *hash as u16 & mask).collect()
+            let hashes = hash_keys(&side.keys_of(batch), !self.partitions.depth, batch.rows());
+            let count = self.partitions.count();
+            hashes.into_iter().map(|hash| one_of(count, hash)).collect()
         };
         targets.iter_mut().for_each(|target| *target = if usize::from(*target) < together { 0 } else { *target });
         self.buffer.push(batch, &targets)

@@ -1,0 +1,82 @@
+//! xxh3 of every string of an array.
+//!
+//! Keys are mostly short, and then a call of the library costs more than the hash. So the two usual ranges of lengths are
+//! written here from the algorithm's specification, to be compiled into the loop.
+//!
+//! Invariant: every result equals the library's. Stored data depends on that.
+
+use arrow::array::{Array, AsArray};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::copying::look_up;
+use crate::dictionary::TextDictionary;
+use crate::strings::FlatStrings;
+
+/// The first words of the default secret.
+const SECRET: [u64; 7] = [
+    0xbe4b_a423_396c_feb8,
+    0x1cad_21f7_2c81_017c,
+    0xdb97_9083_e96d_d4de,
+    0x1f67_b3b7_a4a4_4072,
+    0x78e5_c0cc_4ee6_79cb,
+    0x2172_ffcc_7dd0_5a82,
+    0x8e24_43f7_7446_08b8,
+];
+
+/// The hash of each row of text or bytes, with the seed 0. A NULL row gets any.
+pub fn hash_strings(array: &dyn Array) -> Vec<u64> {
+    let Some(text) = TextDictionary::of(array) else {
+        return FlatStrings::of(array).iter().map(|string| hash(string, 0)).collect();
+    };
+    if text.values().len() < text.rows() {
+        return look_up(&hash_strings(text.values()), text.keys().values(), |hash| hash);
+    }
+    let values = text.values().as_string::<i32>();
+    text.keys().values().iter().map(|&key| hash(values.value(key as usize).as_bytes(), 0)).collect()
+}
+
+#[inline(always)]
+pub fn hash(bytes: &[u8], seed: u64) -> u64 {
+    let length = bytes.len() as u64;
+    if let (9..=16, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
+        let low = u64::from_le_bytes(*first) ^ (SECRET[3] ^ SECRET[4]).wrapping_add(seed);
+        let high = u64::from_le_bytes(*last) ^ (SECRET[5] ^ SECRET[6]).wrapping_sub(seed);
+        let product = u128::from(low) * u128::from(high);
+        let folded = product as u64 ^ (product >> 64) as u64;
+        let sum = length.wrapping_add(low.swap_bytes()).wrapping_add(high).wrapping_add(folded);
+        let mixed = (sum ^ sum >> 37).wrapping_mul(0x1656_6791_9e37_79f9);
+        return mixed ^ mixed >> 32;
+    }
+    if let (4..=8, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
+        const FACTOR: u64 = 0x9fb2_1c65_1e98_df25;
+        let seed = seed ^ u64::from((seed as u32).swap_bytes()) << 32;
+        let both = u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last));
+        let keyed = both ^ (SECRET[1] ^ SECRET[2]).wrapping_sub(seed);
+        let once = (keyed ^ keyed.rotate_left(49) ^ keyed.rotate_left(24)).wrapping_mul(FACTOR);
+        let twice = (once ^ ((once >> 35) + length)).wrapping_mul(FACTOR);
+        return twice ^ twice >> 28;
+    }
+    by_library(bytes, seed)
+}
+
+#[inline(never)]
+fn by_library(bytes: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(bytes, seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_length_and_seed_hashes_as_in_the_library() {
+        let bytes: Vec<u8> = (0..400u64).map(|number| xxh3_64_with_seed(&[], number) as u8).collect();
+        for (start, length) in (0..50).flat_map(|start| (0..300).map(move |length| (start, length))) {
+            let string = &bytes[start..start + length];
+            assert_eq!(hash(string, 0), xxhash_rust::xxh3::xxh3_64(string));
+            for seed in [1, u64::MAX, xxh3_64_with_seed(string, 7)] {
+                assert_eq!(hash(string, seed), xxh3_64_with_seed(string, seed));
+            }
+        }
+    }
+}
