@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use interconnect::Network;
 use model::directory::Directory;
-use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
+use model::{ByteSize, Result, SegmentId, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
@@ -21,6 +21,7 @@ use crate::mirroring::Stalls;
 use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::traffic::Traffic;
+use crate::unreached::UnreachedHosts;
 
 pub struct Server {
     pub segment: SegmentId,
@@ -31,6 +32,7 @@ pub struct Server {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
+    pub unreached: UnreachedHosts,
     pub traffic: Traffic,
     load: Mutex<LoadGauge>,
     /// The prepares whose mirror is fetching too slowly, or not at all.
@@ -46,6 +48,8 @@ pub struct Server {
     pub sample_is_sound: AtomicBool,
     /// Whether the last heartbeat told this copy not to fetch old files yet.
     pub defers_backfill: AtomicBool,
+    /// Whether any transaction was open at the last heartbeat, on any segment.
+    pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
 }
@@ -73,6 +77,7 @@ impl Server {
             peers,
             fetcher,
             probes,
+            unreached: UnreachedHosts::default(),
             traffic,
             load: Mutex::new(LoadGauge::new()),
             lags,
@@ -82,6 +87,7 @@ impl Server {
             scrub_rate: config.scrub_rate(place.host),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),
+            has_writers: AtomicBool::new(false),
             untidy,
         }))
     }
@@ -95,6 +101,7 @@ impl Server {
             followed = replica.follow(heartbeat, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
+            self.has_writers.store(!heartbeat.open.sequences.is_empty(), Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);
@@ -136,7 +143,7 @@ impl Server {
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             layout_version: self.probes.layout_version(),
-            unreachable: self.probes.unreachable(),
+            unreachable: [self.probes.unreachable(), self.unreached.unreachable()].concat(),
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
@@ -146,6 +153,13 @@ impl Server {
 
     pub fn adopt(&self, manifest: Recovered) {
         self.replica.send_modify(|_| self.store.adopt(manifest));
+    }
+
+    /// Makes a change on behalf of a transaction, which may have ended since its request was admitted. The change
+    /// must not wait, since it holds up heartbeats.
+    pub fn unless_ended<T>(&self, txn: TxnId, change: impl FnOnce() -> Result<T>) -> Result<T> {
+        let replica = self.replica.borrow();
+        if replica.knows_end_of(txn) { Err(SqlError::interrupted("the transaction has ended")) } else { change() }
     }
 
     /// Waits while a request is ahead of this copy, then returns the replica that admitted it, or `None`.

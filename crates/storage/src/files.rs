@@ -54,7 +54,7 @@ pub struct Files {
 }
 
 impl Files {
-    pub(crate) fn open(folder: &Path, other_copy: OtherCopy) -> Result<Arc<Files>> {
+    pub(crate) fn open(folder: &Path, disk: Disk, other_copy: OtherCopy) -> Result<Arc<Files>> {
         let dir = folder.join("files");
         let incoming = folder.join("incoming");
         if incoming.exists() {
@@ -64,7 +64,7 @@ impl Files {
         fs::create_dir_all(&dir)?;
         // The last process may have died between a rename and its flush, and a power cut could still undo that.
         for directory in [dir.as_path(), folder].into_iter().chain(folder.parent().filter(|parent| parent.is_dir())) {
-            File::open(directory)?.sync_all()?;
+            disk.flush_folder(directory)?;
         }
         let mut present = HashMap::new();
         for entry in fs::read_dir(&dir)? {
@@ -80,7 +80,7 @@ impl Files {
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
             drafts: AtomicU64::new(0),
-            disk: Disk::default(),
+            disk,
             other_copy,
         }))
     }
@@ -279,7 +279,13 @@ impl Draft {
         self.files.disk.flush(&self.file)?;
         self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
         // Without this flush, a power cut could leave a prepared transaction in the log but lose its file.
-        self.files.disk.flush_folder(&self.files.dir)?;
+        if let Err(error) = self.files.disk.flush_folder(&self.files.dir) {
+            // Nothing knows of a new file yet, so it would keep its room until the next start.
+            if !self.files.present.lock().contains_key(&id) {
+                self.files.remove(id);
+            }
+            return Err(error);
+        }
         self.files.present.lock().insert(id, (self.length, Condition::Sound));
         self.files.forget_descriptor(id);
         Ok(())
