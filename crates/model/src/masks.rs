@@ -3,7 +3,7 @@
 //! NULLs and matches come in no pattern, so a loop that tests each bit mostly waits for wrong guesses to be undone.
 //! It is far cheaper to compute something for every row, and then to overwrite the results that are not wanted.
 
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 
@@ -85,27 +85,44 @@ pub fn with_nulls_filled<T: Copy>(values: &[T], nulls: Option<&NullBuffer>, fill
 
 /// The bits at these positions. A position beyond the last gives the last bit, of which there must be one.
 pub fn take_bits(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
-    let last = bits.len().checked_sub(1).expect("there is a bit");
-    let bytes = &bits.values()[bits.offset() / 8..=(bits.offset() + last) / 8];
+    let last = bits.len().checked_sub(1).expect("there is a bit").min(u32::MAX as usize - 8) as u32;
     let first = bits.offset() as u32 % 8;
-    let last = last.min(u32::MAX as usize - 8) as u32;
-    // Only the loop that fetches the bytes cannot be vectorised, so it does nothing else.
-    let word = |positions: &[u32; 64]| {
-        let places = positions.map(|position| first + last.min(position));
-        let mut fetched = [0u8; 64];
-        for (byte, place) in fetched.iter_mut().zip(std::hint::black_box(&places.map(|place| place / 8))) {
-            // SAFETY: no place is beyond `first + last`, whose byte is within `bytes`.
-            *byte = unsafe { *bytes.get_unchecked(*place as usize) };
+    let bytes = &bits.values()[bits.offset() / 8..];
+    // SAFETY: `first + last` is the place of a bit of `bits`.
+    unsafe { test_bits(bytes, positions, move |position| first + last.min(position)) }
+}
+
+/// For each value, the bit of `bytes` at its `place`.
+///
+/// # Safety
+/// Every place must be within `bytes`.
+#[inline]
+pub unsafe fn test_bits<T: Copy>(bytes: &[u8], values: &[T], place: impl Fn(T) -> u32) -> BooleanBuffer {
+    let mut words = Vec::with_capacity(values.len().div_ceil(64));
+    let mut places = [0u32; 64];
+    let mut starts = [0u32; 64];
+    let mut fetched = [0u8; 64];
+    let (chunks, rest) = values.as_chunks::<64>();
+    for chunk in chunks {
+        for row in 0..64 {
+            places[row] = place(chunk[row]);
+            starts[row] = places[row] / 8;
         }
-        let fetched = std::hint::black_box(&fetched);
-        top_bits(&std::array::from_fn(|row| (u32::from(fetched[row]) << (!places[row] % 8)) as u8))
-    };
-    let (chunks, rest) = positions.as_chunks::<64>();
-    let mut words = Vec::with_capacity(chunks.len() + 1);
-    words.extend(chunks.iter().map(word));
-    let bit = |place: u32| u64::from(bytes[place as usize / 8] >> (place % 8) & 1);
-    words.push(rest.iter().rfold(0, |word, &position| word << 1 | bit(first + last.min(position))));
-    BooleanBuffer::new(Buffer::from_vec(words), 0, positions.len())
+        // Only this loop cannot be vectorised. It is hidden from the compiler, which would merge it with the other two.
+        for (byte, &start) in fetched.iter_mut().zip(black_box(&starts)) {
+            // SAFETY: the caller's promise.
+            *byte = unsafe { *bytes.get_unchecked(start as usize) };
+        }
+        for (byte, place) in black_box(&mut fetched).iter_mut().zip(&places) {
+            *byte = (u32::from(*byte) << (7 - place % 8)) as u8;
+        }
+        words.push(top_bits(&fetched));
+    }
+    if !rest.is_empty() {
+        let bit = |place: u32| u64::from(bytes[place as usize / 8] >> (place % 8) & 1);
+        words.push(rest.iter().rfold(0, |word, &value| word << 1 | bit(place(value))));
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! xxh3 of every string of an array.
 //!
-//! Keys are mostly short, and then a call of the library costs more than the hash. So the two usual ranges of lengths are
+//! Keys are mostly short, and then a call of the library costs more than the hash. So the three usual ranges of lengths are
 //! written here from the algorithm's specification, to be compiled into the loop.
 //!
 //! Invariant: every result equals the library's. Stored data depends on that.
@@ -41,11 +41,17 @@ pub fn hash(bytes: &[u8], seed: u64) -> u64 {
     if let (9..=16, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
         let low = u64::from_le_bytes(*first) ^ (SECRET[3] ^ SECRET[4]).wrapping_add(seed);
         let high = u64::from_le_bytes(*last) ^ (SECRET[5] ^ SECRET[6]).wrapping_sub(seed);
-        let product = u128::from(low) * u128::from(high);
-        let folded = product as u64 ^ (product >> 64) as u64;
-        let sum = length.wrapping_add(low.swap_bytes()).wrapping_add(high).wrapping_add(folded);
-        let mixed = (sum ^ sum >> 37).wrapping_mul(0x1656_6791_9e37_79f9);
-        return mixed ^ mixed >> 32;
+        let sum = length.wrapping_add(low.swap_bytes()).wrapping_add(high);
+        return avalanche(sum.wrapping_add(folded_product(low, high)));
+    }
+    if let (17..=32, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
+        let mix = |chunk: &[u8; 16], secret: usize| {
+            let both = u128::from_le_bytes(*chunk);
+            let low = both as u64 ^ SECRET[secret].wrapping_add(seed);
+            folded_product(low, (both >> 64) as u64 ^ SECRET[secret + 1].wrapping_sub(seed))
+        };
+        let sum = length.wrapping_mul(0x9e37_79b1_85eb_ca87).wrapping_add(mix(first, 0));
+        return avalanche(sum.wrapping_add(mix(last, 2)));
     }
     if let (4..=8, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
         const FACTOR: u64 = 0x9fb2_1c65_1e98_df25;
@@ -57,6 +63,18 @@ pub fn hash(bytes: &[u8], seed: u64) -> u64 {
         return twice ^ twice >> 28;
     }
     by_library(bytes, seed)
+}
+
+#[inline(always)]
+fn folded_product(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    product as u64 ^ (product >> 64) as u64
+}
+
+#[inline(always)]
+fn avalanche(sum: u64) -> u64 {
+    let mixed = (sum ^ sum >> 37).wrapping_mul(0x1656_6791_9e37_79f9);
+    mixed ^ mixed >> 32
 }
 
 #[inline(never)]

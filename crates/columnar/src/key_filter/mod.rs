@@ -12,9 +12,10 @@ mod trial;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::{Int16Type, Int32Type};
+use arrow::datatypes::{Int16Type, Int32Type, ToByteSlice};
 use model::Layout;
 use model::copying::prefetch;
+use model::masks::test_bits;
 
 pub use self::large::{KeptMembers, LargeFilterBuilder};
 pub use self::trial::FilterTrial;
@@ -353,20 +354,30 @@ impl KeyFilter {
             Members::None => BooleanBuffer::new_unset(values.len()),
             Members::Any => mask_of(values, |value| (self.min..=self.max).contains(&value.into())),
             Members::Bitmap { first_word, words } | Members::Except { first_word, words } => {
-                let Some(last) = words.len().checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
-                mask_of(values, |value| {
-                    let member: i64 = value.into();
-                    let word = ((member >> 6) - first_word) as usize;
-                    (word <= last) & (words[word.min(last)] >> (member & 63) & 1 == 1)
-                })
+                let bits = u32::try_from(64 * words.len()).expect("no filter has half a gigabyte");
+                let Some(last) = bits.checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
+                let first = first_word << 6;
+                let place = move |value: T| value.into().wrapping_sub(first) as u64;
+                // SAFETY: no place is beyond the last bit.
+                let found = unsafe { test_bits(words.to_byte_slice(), values, move |it| last.min(place(it) as u32)) };
+                &found & &mask_of(values, move |value| place(value) <= last.into())
             }
             Members::Bloom(words) => {
-                let hashes: Vec<u64> = values.iter().map(|&value| bloom_hash(value.into())).collect();
-                // A loop that does nothing else has many loads in flight at once, and the others can be vectorised.
                 let mask = words.len() - 1;
                 let words = &words[..=mask];
-                let mut lacking: Vec<u64> = hashes.iter().map(move |&hash| words[word_of(hash) & mask]).collect();
-                lacking.iter_mut().zip(&hashes).for_each(|(word, &hash)| *word = !*word & bits_of(hash));
+                let mut lacking = Vec::with_capacity(values.len());
+                // The first loop's cache misses overlap, and the last loop is vectorised.
+                let mut hashes = [0; 256];
+                for values in values.chunks(hashes.len()) {
+                    let hashes = &mut hashes[..values.len()];
+                    for (hash, &value) in hashes.iter_mut().zip(values) {
+                        *hash = bloom_hash(value.into());
+                        prefetch(words, word_of(*hash) & mask);
+                    }
+                    let done = lacking.len();
+                    lacking.extend(hashes.iter().map(move |&hash| words[word_of(hash) & mask]));
+                    lacking[done..].iter_mut().zip(hashes).for_each(|(word, hash)| *word = !*word & bits_of(*hash));
+                }
                 mask_of(&lacking, |bits| bits == 0)
             }
         }

@@ -24,8 +24,8 @@ const MOST_MESSAGE_BYTES: usize = 2 * BATCH_BYTES;
 const LEAST_ROW_BYTES: usize = 8;
 
 pub struct Scatter {
-    /// The number of targets.
-    ways: usize,
+    /// The number of rows for each target.
+    counts: Vec<u32>,
     batches: Vec<NarrowBatch>,
     /// The target of each row of the batches.
     targets: Vec<u16>,
@@ -59,7 +59,7 @@ impl Scatter {
     /// Makes a buffer for the targets `0..ways`. Text with few distinct values stays dictionary-encoded.
     pub fn new(ways: usize) -> Self {
         Self {
-            ways,
+            counts: vec![0; ways],
             batches: Vec::new(),
             targets: Vec::new(),
             bytes: 0,
@@ -93,6 +93,7 @@ impl Scatter {
 
     fn hold(&mut self, batch: NarrowBatch, targets: &[u16]) {
         assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
+        targets.iter().for_each(|&target| self.counts[usize::from(target)] += 1);
         self.targets.extend_from_slice(targets);
         let bytes = batch.held_bytes() + batch.dictionary_bytes() + size_of_val(targets);
         self.bytes += bytes.max(LEAST_ROW_BYTES * batch.rows());
@@ -186,21 +187,16 @@ impl Scatter {
     /// order in which they came.
     fn sort(&mut self) -> (UInt32Array, Vec<u32>) {
         // A counting sort. Each target's count becomes its start, and moves on to its end as its rows are placed.
-        let mut ends = vec![0u32; self.ways];
-        self.targets.iter().for_each(|&target| ends[usize::from(target)] += 1);
+        let ways = self.counts.len();
+        let mut ends = std::mem::replace(&mut self.counts, vec![0; ways]);
         ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let rows = self.targets.len();
-        let mut order = Vec::<u32>::with_capacity(rows);
-        let places = order.spare_capacity_mut();
-        let starts = &mut ends[..];
-        for (row, &target) in self.targets.iter().enumerate() {
-            let place = &mut starts[usize::from(target)];
-            places[*place as usize].write(row as u32);
+        // Zeroing brings it into the cache far faster than the scattered writes would.
+        let mut order = vec![0; self.targets.len()];
+        for (row, target) in (0..).zip(self.targets.drain(..)) {
+            let place = &mut ends[usize::from(target)];
+            order[*place as usize] = row;
             *place += 1;
         }
-        // SAFETY: the counts were of these very targets, so each of the first `rows` places has been written once.
-        unsafe { order.set_len(rows) };
-        self.targets.clear();
         (order.into(), ends)
     }
 

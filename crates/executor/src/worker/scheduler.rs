@@ -1,11 +1,14 @@
 //! Shares a process's worker threads between queries, so that short ones stay quick beside heavy ones.
 //!
-//! Workers are async tasks that give up their thread after a slice of about a millisecond. A task that becomes
+//! Workers are async tasks that give up their thread at the end of a *slice*. A task that becomes
 //! ready is given a due time: now, plus a handicap that grows with the processor time that its query has had in
 //! this process. The task due first runs first. A new query therefore passes every heavy one, and because the
 //! handicap is bounded, a task that has waited that long is passed by nobody: nothing starves.
+//!
+//! A task that gives up its thread comes back to cold caches. So the slice grows with the handicap too, and heavy queries
+//! seldom take turns among themselves. It is cut short when a much lighter query is next.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -18,7 +21,11 @@ use memory::Account;
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
-const SLICE: Duration = Duration::from_millis(1);
+const LEAST_SLICE: Duration = Duration::from_millis(1);
+/// Beyond the least, a slice is this part of the handicap.
+const HANDICAP_PER_SLICE: u32 = 16;
+/// A query is much lighter than one whose handicap is this many times its own.
+const HEAVIER_FACTOR: u32 = 3;
 /// A query waits this many times as long as it has run ...
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
@@ -29,12 +36,28 @@ const STACK_BYTES: usize = 256 << 20;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 thread_local! {
-    static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+    static SLICE: RefCell<Option<Slice>> = const { RefCell::new(None) };
+}
+
+/// The turn of the task that a thread is running.
+struct Slice {
+    start: Instant,
+    handicap: Duration,
+    pool: Arc<Pool>,
+}
+
+impl Slice {
+    fn is_over(&self, now: Instant) -> bool {
+        let elapsed = now - self.start;
+        let next_handicap = || Duration::from_nanos(self.pool.next_handicap_nanos.load(Relaxed));
+        elapsed >= LEAST_SLICE
+            && (elapsed >= self.handicap / HANDICAP_PER_SLICE || next_handicap() < self.handicap / HEAVIER_FACTOR)
+    }
 }
 
 /// Whether the task on this thread should let others run.
 pub fn slice_is_over(now: Instant) -> bool {
-    SLICE_END.get().is_some_and(|end| now >= end)
+    SLICE.with_borrow(|slice| slice.as_ref().is_some_and(|slice| slice.is_over(now)))
 }
 
 /// A handle to a spawned task. Dropping the handle cancels the task.
@@ -48,6 +71,12 @@ pub struct Usage {
     runtime: tokio::runtime::Handle,
 }
 
+impl Usage {
+    fn handicap(&self) -> Duration {
+        (Duration::from_nanos(self.nanos.load(Relaxed)) * HANDICAP_FACTOR).min(MAX_HANDICAP)
+    }
+}
+
 /// The threads end when it is dropped and they have nothing left to do.
 pub struct Scheduler {
     pool: Arc<Pool>,
@@ -59,6 +88,8 @@ struct Pool {
     work: Condvar,
     /// The time that tasks have spent ready or running.
     task_nanos: AtomicU64,
+    /// The handicap of the task that is due first, for running tasks to read without the lock.
+    next_handicap_nanos: AtomicU64,
 }
 
 #[derive(Default)]
@@ -77,6 +108,7 @@ impl Scheduler {
             queue: Mutex::default(),
             work: Condvar::new(),
             task_nanos: AtomicU64::new(0),
+            next_handicap_nanos: AtomicU64::new(u64::MAX),
         });
         for _ in 0..pool.threads {
             let pool = pool.clone();
@@ -105,13 +137,13 @@ impl Drop for Scheduler {
 }
 
 impl Pool {
-    fn serve(&self) {
+    fn serve(self: Arc<Self>) {
         memory::share_thread_caches(self.threads);
         while let Some((task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
-            SLICE_END.set(Some(start + SLICE));
+            SLICE.set(Some(Slice { start, handicap: usage.handicap(), pool: self.clone() }));
             task.run();
             let end = Instant::now();
             usage.nanos.fetch_add((end - start).as_nanos() as u64, Relaxed);
@@ -123,6 +155,7 @@ impl Pool {
         let mut queue = self.queue.lock();
         loop {
             if let Some((_, task)) = queue.ready.pop_first() {
+                self.announce_next(&queue);
                 return Some(task);
             }
             if queue.closed {
@@ -138,14 +171,20 @@ impl Pool {
         }
     }
 
+    fn announce_next(&self, queue: &Queue) {
+        let next = queue.ready.first_key_value();
+        let nanos = next.map_or(u64::MAX, |(&(due, _), &(_, ready_since))| (due - ready_since).as_nanos() as u64);
+        self.next_handicap_nanos.store(nanos, Relaxed);
+    }
+
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
-        let used = Duration::from_nanos(task.metadata().nanos.load(Relaxed));
         let now = Instant::now();
-        let due = now + (used * HANDICAP_FACTOR).min(MAX_HANDICAP);
+        let due = now + task.metadata().handicap();
         let mut queue = self.queue.lock();
         queue.arrivals += 1;
         let arrival = queue.arrivals;
         queue.ready.insert((due, arrival), (task, now));
+        self.announce_next(&queue);
         // A task that yields is put back by its own thread, which is about to look for work itself.
         let needs_thread = queue.sleeping > 0 && !info.woken_while_running;
         drop(queue);
@@ -207,6 +246,25 @@ mod tests {
         let error = scheduler.admit(Account::standalone(0)).spawn::<()>(async { panic!("planted") }).await.unwrap_err();
         assert_eq!((error.state, error.message.as_str()), (SqlState::INTERNAL_ERROR, "the executor failed: planted"));
         assert_eq!(scheduler.admit(Account::standalone(0)).spawn(async { Ok(7) }).await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_heavy_query_keeps_its_thread_from_another_but_not_from_a_new_one() {
+        let scheduler = Scheduler::new(1);
+        let [heavy, other, fresh] = [(); 3].map(|()| scheduler.admit(Account::standalone(0)));
+        heavy.usage.nanos.store(1_000_000_000, Relaxed);
+        other.usage.nanos.store(1_000_000_000, Relaxed);
+        let verdicts = heavy.spawn(async move {
+            let start = SLICE.with_borrow(|slice| slice.as_ref().unwrap().start);
+            let after = || [0, 2, 20].map(|milliseconds| slice_is_over(start + Duration::from_millis(milliseconds)));
+            let _waiting = other.spawn(async { Ok(()) });
+            let beside_heavy = after();
+            // It is taken out, since on a slow machine it could become due before the new query does.
+            let _taken = other.pool.next();
+            let _next = fresh.spawn(async { Ok(()) });
+            Ok([beside_heavy, after()])
+        });
+        assert_eq!(verdicts.await.unwrap(), [[false, false, true], [false, true, true]]);
     }
 
     #[tokio::test]
