@@ -36,6 +36,7 @@ mod owners;
 pub mod packing;
 mod paging;
 mod refusal;
+mod shelf;
 mod spill;
 mod spill_area;
 mod step;
