@@ -29,8 +29,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
+use tikv_jemallocator::Jemalloc;
+
 use crate::owners::QueryAllocations;
-use crate::shelf::{self, Shelved};
 use crate::{heap, owners, refusal};
 
 const STRIDE: usize = 256 << 10;
@@ -112,7 +113,6 @@ pub(crate) fn watch(cap_bytes: usize) {
 pub fn share_thread_caches(threads: usize) {
     if let Some(limits) = LIMITS.get() {
         heap::limit_thread_cache(limits.cap_bytes / CAP_PER_THREAD_CACHES / threads);
-        shelf::set_limit(limits.cap_bytes / CAP_PER_THREAD_CACHES / threads * 3 / 8);
     }
 }
 
@@ -294,13 +294,13 @@ unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are jemalloc's.
-        taken(if_admitted(layout, || unsafe { Shelved.alloc(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        taken(if_admitted(layout, || unsafe { Shelved.alloc_zeroed(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
     }
 
     #[inline]
@@ -312,16 +312,16 @@ unsafe impl GlobalAlloc for Guarded {
             // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
             unsafe {
                 if new_size <= layout.size().max(STRIDE) {
-                    return taken(Shelved.realloc(block, layout, new_size), new_size);
+                    return taken(Jemalloc.realloc(block, layout, new_size), new_size);
                 }
                 if grows_in_place(block, layout.align(), new_size) {
                     return taken(block, new_size);
                 }
                 // jemalloc would copy it before the guard could look.
-                let moved = Shelved.alloc(new_layout);
+                let moved = Jemalloc.alloc(new_layout);
                 if !taken(moved, new_size).is_null() {
                     moved.copy_from_nonoverlapping(block, layout.size());
-                    Shelved.dealloc(block, layout);
+                    Jemalloc.dealloc(block, layout);
                 }
                 moved
             }
@@ -333,6 +333,6 @@ unsafe impl GlobalAlloc for Guarded {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         owners::freeing(block, layout.size());
         // SAFETY: as above.
-        unsafe { Shelved.dealloc(block, layout) }
+        unsafe { Jemalloc.dealloc(block, layout) }
     }
 }

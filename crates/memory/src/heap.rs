@@ -53,7 +53,6 @@ pub(crate) fn purge() {
 
 /// Hands back the freed blocks that the calling thread keeps to itself. A thread that sleeps would keep them for ever.
 pub fn flush_thread_cache() {
-    crate::shelf::clear();
     // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
     unsafe { mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }

@@ -36,7 +36,6 @@ mod owners;
 pub mod packing;
 mod paging;
 mod refusal;
-mod shelf;
 mod spill;
 mod spill_area;
 mod step;
