@@ -67,8 +67,6 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
-    /// The value of each column that USING makes by a cast, or from both sides of a full join.
-    pub merged_columns: HashMap<ColumnId, Expr>,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -107,7 +105,6 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
-            merged_columns: HashMap::new(),
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
@@ -211,7 +208,7 @@ impl<'a> Binder<'a> {
                 for name in names {
                     let table = self.table_for("LOCK", name)?;
                     self.require_on_rows(table.id, *privileges);
-                    self.locks.extend(mode.map(|mode| (table.id, mode)));
+                    mode.inspect(|mode| self.lock(table.id, *mode));
                 }
                 Statement::Lock
             }
@@ -220,6 +217,7 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
+            Command::Partition(command) => self.partition_command(command)?,
             Command::CreateIndex { name, if_not_exists, table, columns } => {
                 self.create_index(name.as_deref(), *if_not_exists, table, columns)?
             }
@@ -257,7 +255,11 @@ impl<'a> Binder<'a> {
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
-        self.locks.push((object, mode));
+        let ancestors = self.catalog.ancestors(object);
+        if !ancestors.iter().any(|ancestor| self.locks.contains(&(*ancestor, LockMode::Exclusive))) {
+            self.locks.push((object, mode));
+            self.locks.extend(ancestors.into_iter().map(|ancestor| (ancestor, mode.intention())));
+        }
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {
