@@ -265,7 +265,7 @@ pub enum Rule {
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
     MotionCollectors,
-    /// Lets the senders of a large cluster's motions send three times as much without asking for room.
+    /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.
     LargeMotionAllowances,
 
     // Evaluation of expressions, in `expr::eval`.

@@ -527,6 +527,8 @@ SELECT count(*) FROM fact;
 SET ledgerline.grid_width = 2;
 -- fires: large_motion_allowances
 SELECT count(DISTINCT k) FROM fact;
+-- fires: large_motion_allowances
+SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k * 20 + g) AS r FROM fact, generate_series(1, 20) g) s;
 -- does not fire: large_motion_allowances
 SELECT count(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
-use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES};
+use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
@@ -89,7 +89,7 @@ impl Executor {
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
-        if plan.grid.has_relays() && loading.is_empty() && rules.try_fire(Rule::LargeMotionAllowances) {
+        if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
         }
         let local = SiteContext {

@@ -4,7 +4,7 @@
 //! its fullest phase. An operator that is expected to hold less than it would need in order to spill is counted at
 //! the smaller figure; if the estimate was wrong it takes the rest from the broker's slack.
 
-use plan::physical::{Gang, Node, Operator, Plan};
+use plan::physical::{Gang, Motion, Node, Operator, Plan, Routing};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
@@ -21,9 +21,13 @@ pub struct MemoryNeed {
 
 /// The plan as it arrives, as a tree, and as what its operators compile from it.
 pub const PLAN_COPIES: usize = 4;
-/// In a cluster with relays, allowances are so many times the usual. A receiver's part of a full buffer then fits in
-/// its allowance, and goes in one message instead of three.
+/// Large allowances are so many times the usual. A receiver's part of a full buffer then fits in its allowance, and goes
+/// in one message instead of three, without its sender having to wait.
 pub const LARGE_ALLOWANCE_FACTOR: usize = 3;
+/// A redistribution fills its buffers many times if each site sends so many rows.
+const MANY_MOVED_ROWS: f64 = 100_000.0;
+/// With large allowances, a plan that had more such redistributions might not be admitted at all.
+const MOST_LARGE_MOTIONS: usize = 12;
 /// Batches in flight.
 const QUERY_BYTES: usize = 256 << 10;
 /// The least that is counted for any operator that holds rows.
@@ -43,8 +47,8 @@ const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
 
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
-    let has_large_allowances = plan.grid.has_relays() && crate::job::loading(&plan.root).is_empty();
-    let allowances = tuning.motion_buffer_bytes / 2 * if has_large_allowances { LARGE_ALLOWANCE_FACTOR } else { 1 };
+    let allowances =
+        tuning.motion_buffer_bytes / 2 * if has_large_allowances(plan) { LARGE_ALLOWANCE_FACTOR } else { 1 };
     let sizer = Sizer { grid: plan.grid, leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances };
     let mut waiting = MemoryNeed::default();
     let mut peak = MemoryNeed::default();
@@ -60,6 +64,19 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
         waiting = waiting.with(drained, usize::saturating_sub);
     }
     peak.with(MemoryNeed::exactly(QUERY_BYTES + PLAN_COPIES * plan_bytes), usize::saturating_add)
+}
+
+/// Whether the senders of a plan's motions may send more than usual without asking. Every site decides alike.
+pub fn has_large_allowances(plan: &Plan) -> bool {
+    let mut large_motions = 0;
+    plan.root.visit(&mut |node| {
+        let is_redistribution =
+            matches!(node.operator, Operator::Motion(Motion { routing: Routing::Redistribute { .. }, .. }));
+        let is_large = node.estimated_rows >= MANY_MOVED_ROWS * f64::from(plan.grid.segments());
+        large_motions += usize::from(is_redistribution && is_large);
+    });
+    let would_gain = plan.grid.has_relays() || (1..=MOST_LARGE_MOTIONS).contains(&large_motions);
+    would_gain && crate::job::loading(&plan.root).is_empty()
 }
 
 fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
