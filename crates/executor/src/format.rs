@@ -1,4 +1,4 @@
-//! The formats of jobs, and of their progress and reports.
+//! The formats of jobs, of their progress and reports, and of a packed table's header.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::Job;
 use crate::job::{JobReport, LoadCounters, Tuning};
+use crate::operators::join::{Header, LaneCoding, LaneFormat};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
@@ -56,4 +57,8 @@ model::formats! {
     }
 
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
+
+    struct Header { 0 => least_key: i64, 1 => span: u64, 2 => rows: usize, 3 => repeats: usize, 4 => lanes: Vec<LaneFormat> }
+    struct LaneFormat { 0 => coding: LaneCoding, 1 => has_nulls: bool }
+    enum LaneCoding { 0 => Verbatim, 1 => Distances { 0 => least: i64, 1 => most: u16 }, 2 => Words(0 => words: Vec<String>) }
 }

@@ -108,6 +108,7 @@ impl Broker {
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
     /// With `stingy`, for tests, every [`Reservation::try_resize`] is refused, so that whatever can spill does.
     pub fn account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
+        guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
         self.open(Holding { minimum, ..Holding::default() }, stingy)
     }
 

@@ -25,7 +25,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 /// However far off the cap is, the heap is purged each time that it has grown by this much.
 const MOST_GROWTH_BYTES: usize = 192 << 20;
 const IDLE_LOOK_EVERY: Duration = Duration::from_secs(5);
+/// While queries keep coming, the next large one would have to fault the same pages in again.
+const LOOKS_BETWEEN_BUSY_PURGES: u64 = 24;
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
 const CAP_PER_THREAD_CACHES: usize = 8;
 const OVERDRAFT_PER_ROOM: usize = 4;
@@ -71,6 +73,8 @@ struct ResidentLimits {
 static LIMITS: OnceLock<ResidentLimits> = OnceLock::new();
 /// By how much the process was over `shed_above` at the last look, without its freed pages.
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
+/// Whether a query has begun since the last look for idleness.
+pub(crate) static HAS_BEGUN_A_QUERY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// Whether even a small block needs admission: a look found live data above `wait_above`, or a query is being stopped.
@@ -236,9 +240,10 @@ impl ResidentLimits {
 
     /// A process that no longer grows never looks, and would keep the pages of its busiest moment for ever.
     fn shrink_when_idle(&self) {
-        loop {
+        for look in 1_u64.. {
             std::thread::sleep(IDLE_LOOK_EVERY);
-            if heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(heap::committed_bytes() / 2) {
+            let is_due = !HAS_BEGUN_A_QUERY.swap(false, Relaxed) || look % LOOKS_BETWEEN_BUSY_PURGES == 0;
+            if is_due && heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(heap::committed_bytes() / 2) {
                 self.purge(&self.take_turn());
             }
         }

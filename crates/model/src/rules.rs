@@ -122,6 +122,8 @@ pub enum Rule {
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
     BroadcastJoin,
+    /// Builds the table of a join to a dimension on one segment of a large cluster, and broadcasts that instead of the rows.
+    TableBroadcast,
     /// Sends a replicated input to the segments round robin, so that they share a join with a large result.
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.

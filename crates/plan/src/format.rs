@@ -12,7 +12,7 @@ use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
-    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
+    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Window};
@@ -220,7 +220,10 @@ model::formats! {
         2 => residual: Option<Expr>,
         3 => runtime_filters: Vec<RuntimeFilter>,
         4 => emptiness_exchange: Option<MotionId>,
+        #[since(V2)] 130 => table_broadcast: Option<TableBroadcast>,
     }
+
+    struct TableBroadcast { 0 => motion: MotionId, 1 => expected_bytes: u64 }
 
     struct JoinKey { 0 => probe: Expr, 1 => build: Expr, 2 => nulls_equal: bool }
 

@@ -339,6 +339,16 @@ pub struct Join {
     /// If this is set, the sites use this motion to learn whether the build side is empty on all of them. If it is,
     /// they skip the probe side.
     pub emptiness_exchange: Option<MotionId>,
+    pub table_broadcast: Option<TableBroadcast>,
+}
+
+/// For a join on one integer key whose build side is a broadcast: the rows are gathered at the grid's head instead, which
+/// builds the join's table once, and broadcasts that. NULLs must not match, and no unmatched build row may be needed.
+#[derive(Clone, Copy, Debug)]
+pub struct TableBroadcast {
+    /// The motion by which the table is sent.
+    pub motion: MotionId,
+    pub expected_bytes: u64,
 }
 
 /// One equality of a hash join. Its two expressions have the same layout.
@@ -501,6 +511,14 @@ impl Node {
 
     pub fn is_standby(&self) -> bool {
         matches!(self.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. }))
+    }
+
+    /// Returns how the table is sent, if this is a join whose table is built once.
+    pub fn table_broadcast(&self) -> Option<TableBroadcast> {
+        let (Operator::Join(join), [_, build]) = (&self.operator, &self.inputs[..]) else { return None };
+        // A later pass may have put another operator in between.
+        let is_broadcast = matches!(build.operator, Operator::Motion(Motion { routing: Routing::Broadcast, .. }));
+        join.table_broadcast.filter(|_| is_broadcast)
     }
 
     pub fn column_ids(&self) -> Vec<ColumnId> {

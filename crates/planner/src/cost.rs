@@ -163,6 +163,19 @@ pub fn hash_join(build: Volume, probe: Volume) -> f64 {
     build.rows * (8.0 + miss) + copy(build) + hold(bytes) + probe.rows * (2.0 + miss) + spill
 }
 
+/// Making a packed table of all of `rows` on one of so many segments. The others run other queries meanwhile, if there are any.
+pub fn packing(rows: Volume, segments: f64) -> f64 {
+    const SHARE_SPENT_WAITING: f64 = 0.1;
+    rows.rows * (8.0 + rows.width) * (SHARE_SPENT_WAITING + 1.0 / segments)
+}
+
+/// Receiving a packed table of `build` that has so many bytes, and looking rows up in it.
+pub fn packed_join(bytes: f64, build: Volume, probe: Volume) -> f64 {
+    // It cannot spill, so a segment without room for it builds an ordinary one.
+    let without_room = spilled(2.0 * bytes) / 2.0 * hash_join(build, probe);
+    MOTION_START + CROSSING_PER_BYTE * bytes + hold(bytes) + probe.rows * (2.0 + cache_miss(bytes)) + without_room
+}
+
 /// What a join adds if its build side has several rows for each key: they are listed, and a probe finds the list first.
 pub fn lists_of_matches(build: Volume, probe: Volume) -> f64 {
     (build.rows + probe.rows) * (6.0 + 2.0 * cache_miss(build.table_bytes()))

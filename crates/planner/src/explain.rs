@@ -147,7 +147,10 @@ impl Writer<'_> {
             },
             Operator::Filter(predicate) => vec![("Condition", self.sql(predicate))],
             Operator::Project(exprs) => vec![("Computes", self.list(exprs.iter().map(|(_, expr)| expr)))],
-            Operator::Join(join) => self.join(join),
+            Operator::Join(join) => {
+                let table = join.table_broadcast.map(|_| "built on one segment, and broadcast in place of the rows");
+                [self.join(join), vec![("Hash Table", table.unwrap_or_default().to_owned())]].concat()
+            }
             Operator::Prefilter(prefilter) => {
                 let values = as_row(prefilter.keys.iter().map(|key| self.sql(&key.build)));
                 let which = if prefilter.filter.is_negated { "all but " } else { "" };

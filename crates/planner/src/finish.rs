@@ -7,7 +7,7 @@ use expr::Column;
 use itertools::Itertools;
 use model::{MotionId, Result, RuleSet, SqlError, SqlState};
 use plan::Grid;
-use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
+use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
@@ -108,6 +108,7 @@ impl Finisher {
                 wanted.extend(columns_of(&scan.filters));
                 scan.columns.retain(|(column, _)| wanted.contains(&column.id));
             }
+            Operator::Join(Join { table_broadcast: Some(broadcast), .. }) => broadcast.motion = self.motions.take()?,
             Operator::RangePartition(partition) => partition.ranges.exchange = self.motions.take()?,
             Operator::PiecewiseWindow(piecewise) => piecewise.exchange = self.motions.take()?,
             Operator::Coarsen(coarsen) => {

@@ -92,6 +92,12 @@ impl Validator {
                     _ => &[0],
                 };
                 require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
+                let may_be_packed =
+                    gang == Gang::All && !preserved.contains(&1) && matches!(&join.keys[..], [key] if !key.nulls_equal);
+                require(
+                    join.table_broadcast.is_none() || may_be_packed,
+                    "a table that is broadcast has one strict key",
+                )?;
                 let is_repeated =
                     |side: &usize| is_copied(&node.inputs[*side]) && is_surely_spread(&node.inputs[1 - side]);
                 require(!preserved.iter().any(is_repeated), "a preserved row is on one site")

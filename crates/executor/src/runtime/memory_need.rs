@@ -101,6 +101,9 @@ impl Sizer {
             }
             Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
             Flow::HashJoin | Flow::Breaker(_) if gang == Gang::Coordinator => return MemoryNeed::default(),
+            Flow::HashJoin if let Some(plan) = node.table_broadcast() => {
+                (plan.expected_bytes as usize, join::MINIMUM_BYTES)
+            }
             Flow::HashJoin => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
             Flow::Breaker(BreakerKind::Aggregate) => {
                 (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node))

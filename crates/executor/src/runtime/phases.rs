@@ -32,6 +32,7 @@
 //! - The reports of a [`crate::operator::Collective`] are united in the same way, once a segment has filled it.
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
 //! - So is the news that a broadcast stayed within its cap. All sites then bypass the same standby motion.
+//! - A join's table that is built once goes down the same tree, after all of its rows have been gathered.
 //! - Each round of a checkpoint counts as a phase of its own, and ends with reports that are united in the same way.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.

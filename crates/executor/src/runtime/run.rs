@@ -18,7 +18,7 @@ use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
 use plan::logical::CteId;
-use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
+use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId, TableBroadcast};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
@@ -27,7 +27,7 @@ use crate::operators::{aggregate, join, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
-use crate::stream::{Messages, Rows};
+use crate::stream::{self, Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
 
@@ -139,15 +139,18 @@ impl Run {
                     self.fill_checkpoint(node, width).await?;
                     continue;
                 }
-                let feeders = self.feed(phase.input, phase.gang, width);
-                if self.local.grid.contains(phase.gang, self.local.here) {
+                if let Sink::Build(node) = phase.sink
+                    && let Some(plan) = node.table_broadcast()
+                {
+                    Box::pin(self.build_once(node, plan, width)).await?;
+                } else if self.local.grid.contains(phase.gang, self.local.here) {
                     let input = match self.open_messages(phase.input, phase.gang, width) {
                         Some(workers) => Input::Messages(workers),
                         None => Input::Rows(self.open(phase.input, phase.gang, width)?),
                     };
-                    try_join(feeders, self.fill(&phase, input, width)).await?;
+                    try_join(self.feed(phase.input, phase.gang, width), self.fill(&phase, input, width)).await?;
                 } else {
-                    feeders.await?;
+                    self.feed(phase.input, phase.gang, width).await?;
                 }
                 self.filters.lock().retain(|_, filter| !filter.is_spent);
                 if let Sink::Build(node) = phase.sink {
@@ -216,13 +219,7 @@ impl Run {
             if let Operator::Motion(motion) = &node.operator
                 && !self.is_bypassed(node)
             {
-                let feeders = self.feed(&node.inputs[0], motion.senders, width);
-                let feeders = try_join(feeders, motion::relay(&self.local, node, motion, gang));
-                if !self.local.grid.contains(motion.senders, self.local.here) {
-                    return feeders.await.map(drop);
-                }
-                let workers = self.open(&node.inputs[0], motion.senders, width)?;
-                return try_join(feeders, motion::send(&self.local, node, motion, gang, workers)).await.map(drop);
+                return self.feed_motion(node, motion, gang, width).await;
             }
             for input in node.streamed_inputs() {
                 self.feed(input, gang, width).await?;
@@ -244,18 +241,61 @@ impl Run {
         })
     }
 
+    /// Sends and relays the input of `node` to `receivers`, as `motion` says.
+    async fn feed_motion(self: &Arc<Self>, node: &Node, motion: &Motion, receivers: Gang, width: usize) -> Result<()> {
+        let feeders = self.feed(&node.inputs[0], motion.senders, width);
+        let feeders = try_join(feeders, motion::relay(&self.local, node, motion, receivers));
+        if !self.local.grid.contains(motion.senders, self.local.here) {
+            return feeders.await.map(drop);
+        }
+        let workers = self.open(&node.inputs[0], motion.senders, width)?;
+        try_join(feeders, motion::send(&self.local, node, motion, receivers, workers)).await.map(drop)
+    }
+
+    /// Runs the build phase of the join `node`, whose rows are gathered at the head instead of being broadcast.
+    async fn build_once(self: &Arc<Self>, node: &Node, plan: TableBroadcast, width: usize) -> Result<()> {
+        let local = &self.local;
+        let build = &node.inputs[1];
+        let Operator::Motion(broadcast) = &build.operator else { unreachable!("the table's rows are broadcast") };
+        let gather = Motion { routing: Routing::Gather { merge: Vec::new() }, ..*broadcast };
+        let head = Gang::One(local.grid.head());
+        let feeders = self.feed_motion(build, &gather, head, width);
+        if local.here == Site::Coordinator {
+            return feeders.await;
+        }
+        let mut gathered = None;
+        if local.grid.contains(head, local.here) {
+            let rows = motion::receive(local, build, &gather, head, 1)?.remove(0);
+            gathered = Some(local.meter(build).watch(stream::sharing_state(rows)));
+        }
+        let builder = self.builder(node, Gang::All, width)?;
+        let ((), built) = try_join(feeders, join::build_once(local, node, plan, builder, gathered)).await?;
+        self.complete_build(node, built).await
+    }
+
+    fn builder(&self, node: &Node, gang: Gang, width: usize) -> Result<join::Builder> {
+        let sites = self.local.grid.size(gang).into();
+        join::Builder::new(node, &self.local.setup(node, width), sites, &self.placement_keys(node), &self.local.tuning)
+    }
+
+    async fn complete_build(
+        &self,
+        node: &Node,
+        (built, filters): (join::Built, Vec<join::FilterCollector>),
+    ) -> Result<()> {
+        self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
+        for filter in filters {
+            self.complete_filter(filter).await?;
+        }
+        Ok(())
+    }
+
     async fn fill(self: &Arc<Self>, phase: &Phase<'_>, input: Input, width: usize) -> Result<()> {
         match (phase.sink, input) {
             (Sink::Build(node), input) => {
-                let sites = self.local.grid.size(phase.gang).into();
-                let setup = self.local.setup(node, width);
-                let builder = join::Builder::new(node, &setup, sites, &self.placement_keys(node), &self.local.tuning)?;
+                let builder = self.builder(node, phase.gang, width)?;
                 self.write_all(node, input, || Ok(builder.writer())).await?;
-                let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
-                self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
-                for filter in filters {
-                    self.complete_filter(filter).await?;
-                }
+                self.complete_build(node, self.local.meter(node).time(|| builder.finish())?).await?;
             }
             (Sink::Prefilter(node), input) => {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };

@@ -97,6 +97,17 @@ impl Meter {
         Poll::Ready(Ok(now))
     }
 
+    /// For work that is not a stream of batches: call it between steps, so that the worker can be stopped there.
+    pub async fn turn(&self) -> Result<()> {
+        let mut waits = Waits::default();
+        std::future::poll_fn(|context| self.poll_turn(&mut waits, context)).await.map(drop)
+    }
+
+    /// Counts rows that this node has output in some other form than batches.
+    pub fn count_rows(&self, rows: usize) {
+        self.rows.fetch_add(rows as u64, Relaxed);
+    }
+
     /// Does for the messages of a partitioned motion what [`Self::watch`] does for batches. Their senders have bounded them.
     pub fn watch_messages(self: &Arc<Self>, mut messages: Messages) -> Messages {
         self.streams_opened.fetch_add(1, Relaxed);

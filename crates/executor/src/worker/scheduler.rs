@@ -186,6 +186,11 @@ impl Spawner {
         task
     }
 
+    /// How long the query's tasks have run in this process.
+    pub fn time_worked(&self) -> Duration {
+        Duration::from_nanos(self.usage.nanos.load(Relaxed))
+    }
+
     /// How many workers the calling task should split into: its fair part of the threads. On a saturated pool that
     /// is one, since more would only hold more memory.
     pub fn width(&self) -> usize {

@@ -91,7 +91,14 @@ pub fn shuffle(input: Node) -> Node {
 pub fn join_on_first(kind: JoinKind, probe: Node, build: Node) -> Node {
     let key = JoinKey { probe: probe.columns[0].into(), build: build.columns[0].into(), nulls_equal: false };
     let columns = probe.columns.clone();
-    let join = Join { kind, keys: vec![key], residual: None, runtime_filters: Vec::new(), emptiness_exchange: None };
+    let join = Join {
+        kind,
+        keys: vec![key],
+        residual: None,
+        runtime_filters: Vec::new(),
+        emptiness_exchange: None,
+        table_broadcast: None,
+    };
     node(Operator::Join(join), vec![probe, build], columns)
 }
 

@@ -141,6 +141,7 @@ impl Case {
             residual: self.has_residual.then_some(residual),
             runtime_filters: Vec::new(),
             emptiness_exchange: None,
+            table_broadcast: None,
         };
         if self.is_on_any_key {
             let arm = |key: JoinKey| {

@@ -133,6 +133,11 @@ impl ColumnProfile {
         frequent.chain([(&Value::Null, self.null_fraction)]).filter(move |(_, share)| *share > fraction)
     }
 
+    /// How many values of an integer layout lie in the range, if it is known.
+    pub fn span(&self, ty: Type) -> Option<f64> {
+        self.range.filter(|_| step(ty) > 0.0).map(|(least, greatest)| (greatest - least) / step(ty) + 1.0)
+    }
+
     /// How many words of a bitmap over this integer's range its values fall in.
     fn bitmap_words(&self) -> Option<f64> {
         let (low, high) = self.range?;

@@ -6,7 +6,7 @@ use expr::Expr;
 use model::distribution::hash_values;
 use model::{MotionId, Result, Rule};
 use plan::logical::JoinKind;
-use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter};
+use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, TableBroadcast};
 
 use super::graph::{Condition, Operand};
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
@@ -86,7 +86,8 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
-            let swaps = should_build_on_probe_side(planner, search, &split, inputs, build);
+            let swaps =
+                placement.packed_side().is_none() && should_build_on_probe_side(planner, search, &split, inputs, build);
             let searched_build = build;
             let build = if swaps { 1 - build } else { build };
             let placed = transfer::PlacedJoin { split: &split, placement: &placement, inputs, build };
@@ -137,7 +138,14 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                 .map(|(keys, _)| FilterBasis::Keys(keys))
                 .chain(bounds)
                 .map(|basis| RuntimeFilter::new(basis, is_shared_out.then(MotionId::default)));
-            let operator = Operator::Join(join(&split, build, filters.collect()));
+            let packed = placement
+                .packed_side()
+                .and_then(|side| search.placer.packed_size(search.graph, &split, side, input_rows[side]));
+            let table_broadcast = packed.map(|size| TableBroadcast {
+                motion: MotionId::default(),
+                expected_bytes: size.bytes(sides[1].rows) as u64,
+            });
+            let operator = Operator::Join(Join { table_broadcast, ..join(&split, build, filters.collect()) });
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
             let joined = Path { join_choice, ..joined };
@@ -256,6 +264,7 @@ fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Joi
         residual: conjunction(&split.residual),
         runtime_filters,
         emptiness_exchange: None,
+        table_broadcast: None,
     }
 }
 
@@ -289,7 +298,7 @@ fn moved(
         Move::Stay => path,
         Move::Gather => planner.gather(path, placement.sites, width),
         Move::RoundRobin => planner.round_robin(path, width),
-        Move::Broadcast => planner.broadcast(path, width),
+        Move::Broadcast | Move::BroadcastTable => planner.broadcast(path, width),
         Move::Redistribute => {
             let hot = match placement.hot {
                 None => HotKeys::None,

@@ -12,6 +12,7 @@ use tinyvec::ArrayVec;
 
 use super::graph::{Condition, Graph};
 use super::is_within;
+use super::packing::{self, PackedSize};
 use super::split::{Key, LEFT, RIGHT, Split};
 use crate::Options;
 use crate::cost::{self, Volume};
@@ -32,6 +33,10 @@ const MOST_COMPOSITE_KEYS: f64 = 1e6;
 const MOST_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
+/// In a smaller cluster, building a table on every segment at once is as good as waiting for one to build it.
+const LEAST_SEGMENTS_FOR_TABLE_BROADCAST: f64 = 16.0;
+/// What it costs to put a packed table's row into a run-time filter.
+const FILTER_KEY_COST: f64 = 6.0;
 
 /// Where a run-time filter would be applied.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,6 +66,11 @@ impl FilterSite {
 impl Placement {
     fn new(moves: [Move; 2], sites: Sites) -> Self {
         Self { moves, sites, keys: ArrayVec::new(), hot: None }
+    }
+
+    /// The side whose table is broadcast, if any. It must be the build side.
+    pub fn packed_side(&self) -> Option<usize> {
+        self.moves.iter().position(|how| *how == Move::BroadcastTable)
     }
 
     /// Where the result lies, before the join's own equalities are noted.
@@ -100,6 +110,8 @@ pub struct Work {
     pub rows: f64,
     /// For each side, as the build side.
     pub filtering: [Filtering; 2],
+    /// For each side, if its table may be built once and broadcast.
+    pub packed: [Option<PackedSize>; 2],
 }
 
 /// What a build side's run-time filters do to the probe side.
@@ -155,11 +167,27 @@ impl Placer {
         self.options.exaggeration % 4 == 3
     }
 
+    /// Whether it has asked for every table to be broadcast that may be, whatever its rows are like.
+    fn forces_table_broadcasts(&self) -> bool {
+        self.options.exaggeration % 8 == 5
+    }
+
+    /// Returns the size of the table of `build`, which has so many rows, if it may be built once and broadcast.
+    pub fn packed_size(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
+        let is_large = self.cluster.segments >= LEAST_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays();
+        let is_forced = self.forces_table_broadcasts();
+        if !((is_large || is_forced) && self.is_enabled(Rule::TableBroadcast) && packing::is_sound(split, build)) {
+            return None;
+        }
+        packing::size(graph, split, build, rows).or(is_forced.then(PackedSize::default))
+    }
+
     /// The rule that offered a placement, if the join could have done without it.
     pub fn rule_of(&self, split: &Split, placement: &Placement) -> Option<Rule> {
         match placement.moves {
             _ if placement.hot.is_some() => Some(Rule::SkewJoin),
             [Move::RoundRobin, _] => Some(Rule::RoundRobinJoin),
+            [Move::BroadcastTable, _] | [_, Move::BroadcastTable] => Some(Rule::BroadcastJoin),
             [Move::Broadcast, _] | [_, Move::Broadcast] if !self.stays_replicated && !split.keys().is_empty() => {
                 Some(Rule::BroadcastJoin)
             }
@@ -168,7 +196,7 @@ impl Placer {
     }
 
     /// Replaces the contents of `found`, and always finds at least one.
-    pub fn placements(&self, split: &Split, inputs: [&Locus; 2], found: &mut Vec<Placement>) {
+    pub fn placements(&self, split: &Split, inputs: [&Locus; 2], work: &Work, found: &mut Vec<Placement>) {
         found.clear();
         let sites = inputs.map(|input| input.sites);
         if self.needs_coordinator {
@@ -205,6 +233,12 @@ impl Placer {
                 let sites = if sites[other] == Sites::Spread { Sites::Spread } else { Sites::Replicated };
                 found.push(Placement::new(moving(Move::Broadcast), sites));
             }
+            if may_broadcast && sites == [Sites::Spread; 2] && work.packed[side].is_some() {
+                found.push(Placement::new(moving(Move::BroadcastTable), Sites::Spread));
+            }
+        }
+        if self.forces_table_broadcasts() && found.iter().any(|it| it.packed_side().is_some()) {
+            found.retain(|it| it.packed_side().is_some());
         }
         if found.is_empty() {
             found.push(Placement::new([Move::Gather; 2], self.cluster.worker));
@@ -379,12 +413,20 @@ impl Placer {
         // Where each probe row gives exactly one row, its columns are passed on without a copy.
         let passes_through = (work.rows / inputs[probe].volume.rows - 1.0).abs() < 0.01;
         let copied = Volume { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
+        let mut table = local[build];
+        if let Some(size) = placement.packed_side().and(work.packed[build]) {
+            let bytes = size.bytes(table.rows);
+            total += cost::packed_join(bytes, table, local[probe]);
+            total += if kept < 1.0 { FILTER_KEY_COST * table.rows } else { 0.0 };
+            table.width = bytes / table.rows;
+        } else {
+            total += cost::hash_join(table, local[probe]);
+        }
         if pairs > 1.5 * local[probe].rows {
             total += cost::lists_of_matches(local[build], local[probe]);
         }
         total
-            + cost::hash_join(local[build], local[probe])
-            + cost::matches(work.rows * share, local[build])
+            + cost::matches(work.rows * share, table)
             + cost::evaluate(pairs, 2 + 4 * split.residual.len())
             + cost::copy(copied)
     }
@@ -394,7 +436,7 @@ impl Placer {
         let even = self.cluster.share(Sites::Spread);
         match placement.moves[side] {
             Move::Stay => self.cluster.share(from),
-            Move::Gather | Move::Broadcast => 1.0,
+            Move::Gather | Move::Broadcast | Move::BroadcastTable => 1.0,
             Move::RoundRobin => even,
             Move::Redistribute => {
                 let own = split.skew(&placement.keys, side);

@@ -209,7 +209,8 @@ impl<'a> Search<'a> {
             Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
             _ => self.placer.filtering(&split, build, input_rows[build]),
         });
-        let work = Work { pairs, rows, filtering };
+        let packed = [LEFT, RIGHT].map(|build| self.placer.packed_size(self.graph, &split, build, input_rows[build]));
+        let work = Work { pairs, rows, filtering, packed };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
@@ -312,10 +313,14 @@ impl Memo<'_> {
             cautious_rows: entries[side].cautious_rows * thinned[side],
             cost: candidates[side].cost,
         });
-        self.placer.placements(split, loci, placements);
+        // The columns of partial groups are not those by which the size was judged.
+        work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
+        self.placer.placements(split, loci, &work, placements);
         for placement in placements.iter() {
-            let is_allowed =
-                |build: &&usize| self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build));
+            let is_allowed = |build: &&usize| {
+                placement.packed_side().is_none_or(|side| side == **build)
+                    && self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build))
+            };
             // A broadcast that passes its cap loses its run-time filters.
             let is_fallback = self.fixed.is_some_and(|it| it.moves != placement.moves);
             let work = if is_fallback { Work { filtering: [Filtering::NONE; 2], ..work } } else { work };

@@ -19,6 +19,8 @@ pub enum Move {
     Stay,
     Gather,
     Broadcast,
+    /// For a join's build side: see [`plan::physical::TableBroadcast`].
+    BroadcastTable,
     Redistribute,
     RoundRobin,
 }
@@ -65,6 +67,8 @@ impl Cluster {
         let direct = match how {
             Move::Stay => return 0.0,
             Move::Gather => return cost::motion(sent, rows, if from == Sites::Spread { peers } else { 1.0 }),
+            // The table that comes back is the join's to count.
+            Move::BroadcastTable => return cost::motion(sent, sent, 2.0) + cost::packing(rows, self.segments),
             // A batch is encoded once, and sent many times.
             Move::Broadcast => cost::motion(sent, rows, 2.0 * peers) + cost::copy(sent) * self.segments,
             Move::RoundRobin | Move::Redistribute => scatter + cost::motion(sent, received, 2.0 * peers),

@@ -97,17 +97,30 @@ impl Builder {
         Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, collected })
     }
 
+    pub(super) fn spec(&self) -> &JoinSpec {
+        &self.spec
+    }
+
     pub fn writer(&self) -> Box<dyn Writer> {
+        Box::new(self.new_writer())
+    }
+
+    pub(super) fn new_writer(&self) -> BuildWriter {
         let writer = |(collector, gatherer): (&FilterCollector, &Gatherer)| {
             collector.writer(gatherer.empty_filter(collector.small_bytes))
         };
-        Box::new(BuildWriter {
+        BuildWriter {
             spec: self.spec.clone(),
             memory: self.memory.clone(),
             collected: self.collected.clone(),
             gatherers: self.gatherers.clone(),
             filters: self.filters.iter().zip(self.gatherers.iter()).map(writer).collect(),
-        })
+        }
+    }
+
+    /// Finishes with a table that was made elsewhere. Its rows must have gone into the filters, and nowhere else.
+    pub(super) fn finish_with(self, table: Table) -> (Built, Vec<FilterCollector>) {
+        (Built { spec: self.spec, memory: self.memory, table: Arc::new(table), spilled: None }, self.filters)
     }
 
     /// Call it when every writer has finished.
@@ -203,7 +216,7 @@ impl Collected {
     }
 }
 
-struct BuildWriter {
+pub(super) struct BuildWriter {
     spec: Arc<JoinSpec>,
     memory: Account,
     collected: Arc<Mutex<Collected>>,
@@ -212,7 +225,17 @@ struct BuildWriter {
 }
 
 impl BuildWriter {
-    fn add_to_filters(&mut self, arranged: &Batch) -> Result<()> {
+    pub fn push_arranged(&mut self, arranged: &Batch) -> Result<()> {
+        let batch = compact(arranged)?;
+        self.add_to_filters(&batch)?;
+        self.collected.lock().push(&self.spec, &self.memory, batch)
+    }
+
+    pub fn has_filters(&self) -> bool {
+        !self.filters.is_empty()
+    }
+
+    pub fn add_to_filters(&mut self, arranged: &Batch) -> Result<()> {
         let mut filters = self.gatherers.iter().zip(&mut self.filters);
         filters.try_for_each(|(gatherer, filter)| filter.insert(&gatherer.values(arranged)))
     }
@@ -233,9 +256,7 @@ impl Writer for BuildWriter {
             {
                 continue;
             }
-            let batch = compact(&arranged)?;
-            self.add_to_filters(&batch)?;
-            self.collected.lock().push(&self.spec, &self.memory, batch)?;
+            self.push_arranged(&arranged)?;
         }
         Ok(())
     }
@@ -245,7 +266,7 @@ impl Writer for BuildWriter {
         let Some(arranged) = is_all_split.then(|| self.spec.build.arrange_message(&message)).flatten() else {
             return message.into_batches().try_for_each(|batch| self.push(batch?));
         };
-        if !self.filters.is_empty() {
+        if self.has_filters() {
             arranged.clone().into_batches().try_for_each(|batch| self.add_to_filters(&batch?))?;
         }
         let collected = &mut *self.collected.lock();

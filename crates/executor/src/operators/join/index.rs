@@ -123,6 +123,20 @@ impl Index {
         (index, group_of, groups as usize)
     }
 
+    /// The index of the codes whose bits are set, in which a code's group is its rank. All are below `span`.
+    pub fn of_bitmap(words: &[u64], span: u64) -> Index {
+        if words.iter().map(|word| u64::from(word.count_ones())).sum::<u64>() == span {
+            return Index::Complete(span);
+        }
+        let mut blocks = Vec::with_capacity(2 * words.len() + 1);
+        let mut before = 0;
+        for present in words.iter().flat_map(|&word| [word as u32, (word >> 32) as u32]).chain([0]) {
+            blocks.push(Block { present, before });
+            before += present.count_ones();
+        }
+        Index::Ranked(blocks)
+    }
+
     /// Makes each code its own group, which saves a cache miss on every look-up. Returns the old group of each code,
     /// and any one for a code that is absent. `None` unless the codes are dense.
     pub fn number_by_code(&mut self, rows: usize) -> Option<Vec<u32>> {

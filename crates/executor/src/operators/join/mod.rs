@@ -3,7 +3,8 @@
 //! The build side is collected (`build`) and becomes a `table`. There each row's key is reduced to one 64-bit code
 //! (`keys`), and an `index` maps codes to groups of rows with equal keys. Workers then `probe` the table with whole
 //! batches. If the build side does not fit in memory, or is far too large for the cache, both sides are split into
-//! `partitions`, and the workers join those afterwards, one at a time (`spill`).
+//! `partitions`, and the workers join those afterwards, one at a time (`spill`). In a large cluster, one segment may
+//! make a `packed` table for all.
 //!
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
 //! a complete join by itself, whatever its kind.
@@ -21,6 +22,7 @@ mod key_set;
 mod keys;
 mod lines;
 mod one_sided;
+mod packed;
 mod pairs;
 mod partitions;
 mod prefilter;
@@ -40,6 +42,7 @@ pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
 pub use self::build::{Builder, MANY_PROBES};
 pub use self::filters::{FilterCollector, ReadyFilter};
+pub use self::packed::{Header, LaneCoding, LaneFormat, build_once};
 use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
 use self::probe::Prober;

@@ -286,7 +286,7 @@ impl Members {
         Some(order.into())
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         match self {
             Members::Identity => 0,
             Members::One(rows) => size_of_val(rows.as_slice()),
@@ -324,22 +324,22 @@ impl Table {
     pub fn of_key_set(set: KeySet, held: Reservation) -> Self {
         let rows = usize::from(!set.is_empty());
         let (coding, index) = set.into_index();
-        let columns = Vec::new();
+        Self::of_exact_codes(coding, index, Members::Identity, Vec::new(), rows, held)
+    }
+
+    /// For keys that are packed and not hashed, in a join that does not track which build rows have matched.
+    pub fn of_exact_codes(
+        coding: Coding,
+        index: Index,
+        members: Members,
+        columns: Vec<BuildColumn>,
+        rows: usize,
+        held: Reservation,
+    ) -> Self {
+        let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
         let keys = Vec::new();
         let matched = Vec::new();
-        Self {
-            coding,
-            index,
-            members: Members::Identity,
-            bounds: None,
-            arms: None,
-            columns,
-            keys,
-            rows,
-            widest_row: 0,
-            matched,
-            _held: held,
-        }
+        Self { coding, index, members, bounds: None, arms: None, columns, keys, rows, widest_row, matched, _held: held }
     }
 
     pub fn is_empty(&self) -> bool {

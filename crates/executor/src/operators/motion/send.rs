@@ -26,6 +26,7 @@ use crate::rowset::placement::PARTITIONS;
 use crate::rowset::scatter::{MessageShape, Scatter};
 use crate::stream::{Messages, Rows};
 use crate::worker::meter::Meter;
+use crate::worker::scheduler::Spawner;
 use crate::worker::site::SiteContext;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
@@ -50,6 +51,9 @@ const GATHER_PATIENCE: Duration = Duration::from_millis(20);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The same for a motion whose receivers seldom hang up. Its first look costs a message to each of them.
 const UNHURRIED_WATCH_INTERVAL: Duration = Duration::from_secs(3);
+/// So it puts that look off until its query has had this much of a worker's time here, or for that long.
+const WORK_WORTH_STOPPING: Duration = Duration::from_secs(1);
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 /// What a site's workers share.
 struct Outlet {
@@ -60,7 +64,8 @@ struct Outlet {
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
     shape: MessageShape,
-    is_gather: bool,
+    /// Whether rows should not wait long in a buffer.
+    is_hurried_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
     most_under_way: usize,
@@ -68,8 +73,8 @@ struct Outlet {
     buffer_bytes: usize,
     /// What that part may grow to, with spare memory.
     stretched_bytes: usize,
-    /// Whether to make messages as large as can be, at some cost in memory.
-    uses_large_buffers: bool,
+    /// Whether whole batches are joined into messages as large as can be, at some cost in memory.
+    joins_batches: bool,
     /// A load's buffer grows with borrowed memory while it has fewer rows and fewer bytes than these.
     load_limits: Option<(usize, usize)>,
     /// Whether a relay keeps all the batches that it is sent.
@@ -173,6 +178,10 @@ async fn send_leg(
     // If every segment of a large cluster parsed, each would cut its few rows into crumbs. So the relays of the pieces do.
     let has_few_parsers = is_elastic_load && local.grid.has_relays() && local.around_parsers.contains(&node.id);
     let message_rows = if has_few_parsers { FEW_PARSERS_MESSAGE_ROWS } else { LOAD_MESSAGE_ROWS };
+    let is_unhurried =
+        local.unhurried_motions.contains(&node.id) && local.context.rules.is_enabled(Rule::DeferredMotionWakeups);
+    let is_gather = matches!(motion.routing, Routing::Gather { .. });
+    let is_bulk_gather = is_gather && is_unhurried && uses_large_buffers && !is_merged(motion);
     let outlet = Arc::new(Outlet {
         sender,
         load_limits: is_elastic_load
@@ -187,7 +196,7 @@ async fn send_leg(
             partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
             least_partitioned_rows: if local.tuning.force_spill { 2 } else { LEAST_PARTITIONED_ROWS },
         },
-        is_gather: matches!(motion.routing, Routing::Gather { .. }),
+        is_hurried_gather: is_gather && !is_bulk_gather,
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::RoundRobin) {
             ROUND_ROBIN_IN_FLIGHT.min(stops.len())
@@ -203,7 +212,7 @@ async fn send_leg(
             }
             false => buffer_bytes,
         },
-        uses_large_buffers,
+        joins_batches: uses_large_buffers && (matches!(motion.routing, Routing::Broadcast) || is_bulk_gather),
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
         meter: local.meter(node),
@@ -233,14 +242,10 @@ async fn send_leg(
         })
     };
     let tasks: Vec<_> = workers.into_iter().map(start).collect();
-    let is_unhurried = stops.len() > 1
-        && local.unhurried_motions.contains(&node.id)
-        && local.context.rules.is_enabled(Rule::DeferredMotionWakeups);
-    let interval = if is_unhurried { UNHURRIED_WATCH_INTERVAL } else { WATCH_INTERVAL };
     tokio::select! {
         biased;
         sent = try_join_all(tasks) => drop(sent?),
-        unwanted = outlet.until_unwanted(interval), if outlet.may_stop => unwanted?,
+        unwanted = outlet.until_unwanted(&local.tasks, is_unhurried && (stops.len() > 1 || local.grid.has_relays())), if outlet.may_stop => unwanted?,
     }
     match &outlet.handover {
         Some(handover) => handover.finish(&outlet.sender).await,
@@ -250,8 +255,18 @@ async fn send_leg(
 
 impl Outlet {
     /// Stops the workers that are not sending, because their input finds no rows or is itself waiting for some.
-    async fn until_unwanted(&self, interval: Duration) -> Result<()> {
+    async fn until_unwanted(&self, tasks: &Spawner, is_unhurried: bool) -> Result<()> {
+        let interval = if is_unhurried { UNHURRIED_WATCH_INTERVAL } else { WATCH_INTERVAL };
+        let began = Instant::now();
+        let worked_before = tasks.time_worked();
         tokio::time::sleep(interval).await;
+        // On a busy cluster every motion takes long, but mostly by waiting, and then there is little to be saved.
+        while is_unhurried
+            && tasks.time_worked() - worked_before < WORK_WORTH_STOPPING
+            && began.elapsed() < LONGEST_SILENCE
+        {
+            tokio::time::sleep(interval).await;
+        }
         if self.handover.as_ref().is_none_or(Handover::bypass) {
             self.sender.say_hello().await?;
             tokio::time::sleep(WATCH_INTERVAL).await;
@@ -367,7 +382,7 @@ impl Outlet {
         let mut buffer = Vec::new();
         let mut buffered_rows = 0;
         let mut buffered_bytes = 0;
-        let (full_rows, full_bytes) = match self.is_broadcast && self.uses_large_buffers {
+        let (full_rows, full_bytes) = match self.joins_batches {
             true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
             false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),
         };
@@ -403,7 +418,7 @@ impl Outlet {
                 if !self.keeps_batches {
                     turn = (turn + 1) % self.receivers;
                 }
-            } else if self.is_gather {
+            } else if self.is_hurried_gather {
                 due.get_or_insert_with(|| Instant::now() + GATHER_PATIENCE);
             }
         }

@@ -1,0 +1,332 @@
+//! A join's table in the form in which one segment makes it for all the others.
+//!
+//! If rows are broadcast, every segment builds the same table of them, so a dimension that grows with the cluster costs each
+//! segment more and more. A *packed* table is built once, and costs a receiver little more than copying its bytes. It suits
+//! one integer key whose values are fairly dense, as a dimension's are:
+//!
+//! ```text
+//!   rows (7, 'gold') (4, 'gold') (9, 'tin') (7, 'tin')   →   keys     from 4: 1 0 0 1 0 1
+//!                                                            repeats  7
+//!                                                            lane     0 0 1 1        words  gold, tin
+//! ```
+//!
+//! The keys are a bitmap, and the rows lie in the order of their keys, so a key's rank in the bitmap finds its row. Each
+//! column is a *lane* of values of one width. [`pack`] makes it, and [`broadcast`] sends it in pieces.
+//!
+//! Invariant: there is one row for each bit and one for each repeat, and every lane has a value for each row. A piece is
+//! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
+
+mod broadcast;
+mod pack;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayData, ArrayRef, AsArray, BinaryArray, Int64Array, StringArray, UInt32Array, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::ToByteSlice;
+use memory::Reservation;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::dictionary::DictionaryValues;
+use model::{Batch, Layout, Result, SqlError};
+
+pub use self::broadcast::build_once;
+use super::columns::{BuildColumn, Codes, Meaning};
+use super::index::Index;
+use super::keys::{Coding, Extent};
+use super::spec::JoinSpec;
+use super::table::{Members, Table};
+
+/// What a receiver must know before it reads a piece.
+#[derive(Clone, Debug)]
+pub struct Header {
+    pub least_key: i64,
+    /// The greatest key's distance from the least, plus one.
+    pub span: u64,
+    pub rows: usize,
+    pub repeats: usize,
+    /// One for each column of the build side's payload.
+    pub lanes: Vec<LaneFormat>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LaneFormat {
+    pub coding: LaneCoding,
+    pub has_nulls: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum LaneCoding {
+    /// The values as they are in memory. A boolean takes a byte.
+    Verbatim,
+    /// Integers as their distances from `least`, none of which is over `most`.
+    Distances { least: i64, most: u16 },
+    /// Text as positions among these.
+    Words(Vec<String>),
+}
+
+#[derive(Default)]
+struct Lane {
+    values: Vec<u8>,
+    /// If the column has NULLs, a byte for each row, which is 0 for those.
+    validity: Vec<u8>,
+}
+
+/// Keys are held as *codes*: their distances from the header's least key.
+#[derive(Default)]
+struct Keys {
+    /// The position of `bits` in the whole table's bitmap.
+    first_word: usize,
+    bits: Vec<u64>,
+    /// In order, the code of each row but the first that has its key.
+    repeats: Vec<u64>,
+}
+
+/// A whole table, or a piece of one.
+#[derive(Default)]
+struct Packed {
+    keys: Keys,
+    lanes: Vec<Lane>,
+}
+
+/// The same, with columns that can be read.
+struct Unpacked {
+    keys: Keys,
+    columns: Vec<BuildColumn>,
+}
+
+impl LaneFormat {
+    fn width(&self, layout: Layout) -> usize {
+        let width_of = |most: usize| if most <= u8::MAX.into() { 1 } else { 2 };
+        match &self.coding {
+            LaneCoding::Verbatim => layout.width().unwrap_or(1),
+            LaneCoding::Distances { most, .. } => width_of((*most).into()),
+            LaneCoding::Words(words) => width_of(words.len().saturating_sub(1)),
+        }
+    }
+
+    fn column(&self, layout: Layout, lane: Lane, rows: usize) -> Result<BuildColumn> {
+        let Lane { values, validity } = lane;
+        let width = self.width(layout);
+        if values.len() != rows * width || validity.len() != if self.has_nulls { rows } else { 0 } {
+            return Err(garbled());
+        }
+        let to_bits = |bytes: &[u8]| BooleanBuffer::collect_bool(rows, |row| bytes[row] != 0);
+        let nulls = self.has_nulls.then(|| NullBuffer::new(to_bits(&validity)));
+        let (meaning, most) = match &self.coding {
+            LaneCoding::Verbatim => {
+                // The copy is aligned.
+                let values =
+                    if layout == Layout::Bool { to_bits(&values).into_inner() } else { Buffer::from(&values[..]) };
+                let data = ArrayData::builder(layout.data_type()).len(rows).add_buffer(values).nulls(nulls).build()?;
+                return Ok(BuildColumn::Plain(make_array(data)));
+            }
+            LaneCoding::Distances { least, most } => (Meaning::Above(*least, layout), usize::from(*most)),
+            LaneCoding::Words(words) => {
+                let values = DictionaryValues::new(&StringArray::from_iter_values(words));
+                (Meaning::Text(values), words.len().saturating_sub(1))
+            }
+        };
+        let (greatest, codes) = if width == 1 {
+            (values.iter().fold(0, |greatest, &code| greatest.max(code)).into(), Codes::Bytes(values))
+        } else {
+            let codes: Vec<_> = values.as_chunks().0.iter().map(|&code| u16::from_le_bytes(code)).collect();
+            (codes.iter().fold(0, |greatest, &code| greatest.max(code)), Codes::Words(codes))
+        };
+        // Gathering text trusts the codes.
+        if usize::from(greatest) > most { Err(garbled()) } else { Ok(BuildColumn::Narrow { codes, nulls, meaning }) }
+    }
+}
+
+impl Header {
+    fn words(&self) -> usize {
+        self.span.div_ceil(64) as usize
+    }
+
+    fn coding(&self) -> Coding {
+        let extent = match self.span {
+            0 => Extent::EMPTY,
+            span => Extent { min: self.least_key, max: self.least_key.wrapping_add_unsigned(span - 1) },
+        };
+        Coding::choose(&[Some(extent)], &[false])
+    }
+
+    /// The bytes that a row takes in each lane: those of its value, and of its validity.
+    fn widths<'a>(&'a self, spec: &'a JoinSpec) -> impl Iterator<Item = (usize, usize)> + 'a {
+        self.lanes.iter().zip(&spec.build.layouts).map(|(lane, &layout)| (lane.width(layout), lane.has_nulls.into()))
+    }
+
+    fn row_bytes(&self, spec: &JoinSpec) -> usize {
+        self.widths(spec).map(|(value, validity)| value + validity).sum()
+    }
+
+    /// The most that is held while the whole table is put together.
+    fn table_bytes(&self, spec: &JoinSpec) -> usize {
+        let copied_lane = self.widths(spec).map(|(value, _)| value).filter(|&width| width > 1).max().unwrap_or(0);
+        let members = if self.repeats == 0 { 0 } else { 2 * size_of::<u32>() };
+        // The bitmap, and an index of twice its size.
+        let keys = (3 * self.words() + self.repeats) * size_of::<u64>();
+        keys + self.rows * (self.row_bytes(spec) + copied_lane + members)
+    }
+}
+
+impl Keys {
+    fn rows(&self) -> usize {
+        self.bits.iter().map(|word| word.count_ones() as usize).sum::<usize>() + self.repeats.len()
+    }
+
+    /// Each code, with the number of rows that have it.
+    fn groups(&self) -> impl Iterator<Item = (u64, usize)> {
+        let codes_in = |(&word, number): (&u64, u64)| {
+            let rest = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+            rest.take_while(|&word| word != 0).map(move |word| 64 * number + u64::from(word.trailing_zeros()))
+        };
+        let mut repeats = &self.repeats[..];
+        self.bits.iter().zip(self.first_word as u64..).flat_map(codes_in).map(move |code| {
+            let repeated = repeats.iter().take_while(|&&repeat| repeat == code).count();
+            repeats = &repeats[repeated..];
+            (code, 1 + repeated)
+        })
+    }
+}
+
+/// Where a piece lies in its table.
+struct Cut {
+    words: Range<usize>,
+    repeats: Range<usize>,
+    rows: Range<usize>,
+}
+
+impl Packed {
+    /// An empty one, with room for all of the header's table.
+    fn with_room_for(header: &Header, spec: &JoinSpec) -> Self {
+        let lane = |(value, validity)| Lane {
+            values: Vec::with_capacity(header.rows * value),
+            validity: Vec::with_capacity(header.rows * validity),
+        };
+        let bits = Vec::with_capacity(header.words());
+        let keys = Keys { first_word: 0, bits, repeats: Vec::with_capacity(header.repeats) };
+        Self { keys, lanes: header.widths(spec).map(lane).collect() }
+    }
+
+    /// Cuts the table between words of its bitmap, into one or more pieces of about so many bytes.
+    fn cuts(&self, row_bytes: usize, piece_bytes: usize) -> Vec<Cut> {
+        let Keys { bits, repeats, .. } = &self.keys;
+        let mut cuts = Vec::new();
+        let mut cut = Cut { words: 0..0, repeats: 0..0, rows: 0..0 };
+        for word in bits {
+            if cut.bytes(row_bytes) >= piece_bytes {
+                let after = |range: &Range<usize>| range.end..range.end;
+                let next = Cut { words: after(&cut.words), repeats: after(&cut.repeats), rows: after(&cut.rows) };
+                cuts.push(std::mem::replace(&mut cut, next));
+            }
+            cut.words.end += 1;
+            let repeated =
+                repeats[cut.repeats.end..].iter().take_while(|&&code| code / 64 < cut.words.end as u64).count();
+            cut.repeats.end += repeated;
+            cut.rows.end += word.count_ones() as usize + repeated;
+        }
+        cuts.push(cut);
+        cuts
+    }
+
+    /// A piece as it is sent: one row, whose columns are its parts as bytes.
+    fn piece(&self, cut: &Cut, header: &Header, spec: &JoinSpec) -> Vec<ArrayRef> {
+        let Cut { words, repeats, rows } = cut;
+        let keys =
+            [&self.keys.bits[words.clone()], &self.keys.repeats[repeats.clone()]].map(ToByteSlice::to_byte_slice);
+        let lanes = self.lanes.iter().zip(header.widths(spec)).flat_map(|(lane, (value, validity))| {
+            [
+                &lane.values[rows.start * value..rows.end * value],
+                &lane.validity[rows.start * validity..rows.end * validity],
+            ]
+        });
+        keys.into_iter().chain(lanes).map(one_value).collect()
+    }
+
+    /// Adds the piece that follows those that it has.
+    fn append(&mut self, piece: &[ArrayRef]) -> Result<()> {
+        let [bits, repeats, lanes @ ..] = piece else { return Err(garbled()) };
+        for (words, part) in [(&mut self.keys.bits, bits), (&mut self.keys.repeats, repeats)] {
+            words.extend(bytes_of(part)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
+        }
+        self.lanes.resize_with(lanes.len() / 2, Lane::default);
+        for (lane, [values, validity]) in self.lanes.iter_mut().zip(lanes.as_chunks().0) {
+            lane.values.extend_from_slice(bytes_of(values)?);
+            lane.validity.extend_from_slice(bytes_of(validity)?);
+        }
+        Ok(())
+    }
+
+    fn unpack(self, header: &Header, spec: &JoinSpec) -> Result<Unpacked> {
+        if self.lanes.len() != spec.build.payload_columns() || header.lanes.len() != self.lanes.len() {
+            return Err(garbled());
+        }
+        let rows = self.keys.rows();
+        let formats = header.lanes.iter().zip(&spec.build.layouts);
+        let columns = formats.zip(self.lanes).map(|((format, &layout), lane)| format.column(layout, lane, rows));
+        Ok(Unpacked { columns: columns.collect::<Result<_>>()?, keys: self.keys })
+    }
+}
+
+impl Cut {
+    fn bytes(&self, row_bytes: usize) -> usize {
+        (self.words.len() + self.repeats.len()) * size_of::<u64>() + self.rows.len() * row_bytes
+    }
+}
+
+impl Unpacked {
+    /// Its rows again, as arranged batches of the build side.
+    fn batches<'a>(&'a self, header: &'a Header, spec: &'a JoinSpec) -> impl Iterator<Item = Result<Batch>> + 'a {
+        let widest_row: usize = self.columns.iter().map(BuildColumn::widest_value).sum();
+        let batch_rows = (BATCH_BYTES / widest_row.max(1)).clamp(1, BATCH_ROWS);
+        let keys_of = |(code, rows)| std::iter::repeat_n(header.least_key.wrapping_add_unsigned(code), rows);
+        let mut keys = self.keys.groups().flat_map(keys_of).peekable();
+        let mut done = 0;
+        let mut batch_of = move |keys: Int64Array| {
+            let rows = UInt32Array::from_iter_values(done..done + keys.len() as u32);
+            done += keys.len() as u32;
+            let mut columns = self.columns.iter().map(|column| column.gather(&rows)).collect::<Result<Vec<_>>>()?;
+            if let Some(key) = spec.build.layouts.get(columns.len()) {
+                columns.push(arrow::compute::cast(&keys, &key.data_type())?);
+            }
+            Ok(Batch::new(columns, rows.len()))
+        };
+        std::iter::from_fn(move || {
+            keys.peek()?;
+            Some(batch_of(keys.by_ref().take(batch_rows).collect::<Vec<_>>().into()))
+        })
+    }
+
+    /// It must be the whole table, and `held` must cover [`Header::table_bytes`].
+    fn into_table(self, header: &Header, mut held: Reservation) -> Result<Table> {
+        let Self { keys, columns } = self;
+        if (keys.rows(), keys.bits.len()) != (header.rows, header.words()) {
+            return Err(garbled());
+        }
+        let index = Index::of_bitmap(&keys.bits, header.span);
+        let members = if keys.repeats.is_empty() {
+            Members::Identity
+        } else {
+            let mut starts = Vec::with_capacity(header.rows + 1);
+            starts.push(0);
+            keys.groups().for_each(|(_, rows)| starts.push(starts[starts.len() - 1] + rows as u32));
+            Members::Many { starts, rows: (0..header.rows as u32).collect() }
+        };
+        drop(keys);
+        held.require(index.bytes() + members.bytes() + columns.iter().map(BuildColumn::held_bytes).sum::<usize>())?;
+        Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held))
+    }
+}
+
+fn one_value(bytes: &[u8]) -> ArrayRef {
+    Arc::new(BinaryArray::from_iter_values([bytes]))
+}
+
+fn bytes_of(part: &ArrayRef) -> Result<&[u8]> {
+    part.as_binary_opt::<i32>().and_then(|part| part.iter().next().flatten()).ok_or_else(garbled)
+}
+
+fn garbled() -> SqlError {
+    SqlError::internal("a join's packed table is garbled")
+}

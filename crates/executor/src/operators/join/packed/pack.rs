@@ -1,0 +1,284 @@
+//! Makes a packed table of a build side's rows, in three passes: for the columns' ranges and words, for the keys, and
+//! to put each value in its place. The rows wait in a spool meanwhile, so only the table itself must fit in memory.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
+use arrow::datatypes::ToByteSlice;
+use futures::TryStreamExt;
+use memory::Reservation;
+use model::copying::look_up;
+use model::dictionary::TextDictionary;
+use model::{Batch, Layout, Result, SqlError};
+
+use super::{Header, Keys, Lane, LaneCoding, LaneFormat, Packed};
+use crate::operator::Writer;
+use crate::operators::join::MINIMUM_BYTES;
+use crate::operators::join::index::Index;
+use crate::operators::join::keys::{Extent, for_each_integer, widened};
+use crate::operators::join::spec::JoinSpec;
+use crate::operators::rowwise::keep;
+use crate::rowset::block::{longest_string, offsets};
+use crate::rowset::interner::Interner;
+use crate::rowset::key::as_bytes;
+use crate::rowset::may_hold;
+use crate::rowset::spool::{Spool, SpoolWriter};
+use crate::stream::Rows;
+use crate::worker::meter::Meter;
+
+/// Text is packed only while it has no more words than this, and none is longer than that.
+const MOST_WORDS: usize = 4096;
+const LONGEST_WORD: usize = 128;
+/// A bitmap with more bits than this for each row would be larger than the rows, unless it is small anyway.
+const MOST_CODES_PER_ROW: u64 = 128;
+const FEW_CODES: u64 = 1 << 20;
+/// Rows and groups are numbered in 32 bits.
+const MOST_CODES: u64 = 1 << 31;
+
+/// A build side's rows, and what has been seen of them.
+pub struct Survey {
+    /// Arranged batches, without the rows whose key is NULL.
+    pub rows: Arc<Spool>,
+    keys: Extent,
+    columns: Vec<ColumnSurvey>,
+}
+
+struct ColumnSurvey {
+    has_nulls: bool,
+    values: Values,
+}
+
+enum Values {
+    Integers(Extent),
+    Words(Interner),
+    Fixed,
+    /// They have no form of one width.
+    Unpackable,
+}
+
+impl Survey {
+    pub async fn of(mut rows: Rows, spec: &JoinSpec, meter: &Meter) -> Result<Self> {
+        let column = |layout: &Layout| ColumnSurvey {
+            has_nulls: false,
+            values: match layout {
+                Layout::I32 | Layout::I64 => Values::Integers(Extent::EMPTY),
+                Layout::Text => Values::Words(Interner::default()),
+                Layout::Bytes => Values::Unpackable,
+                _ => Values::Fixed,
+            },
+        };
+        let mut columns: Vec<_> = spec.build.layouts[..spec.build.payload_columns()].iter().map(column).collect();
+        let mut keys = Extent::EMPTY;
+        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory);
+        let mut words_held = meter.memory.reservation();
+        while let Some(batch) = rows.try_next().await? {
+            let mut pending = vec![batch];
+            meter.time(|| {
+                while let Some(mut arranged) = spec.build.arrange_next(&mut pending)? {
+                    if let Some(nulls) = arranged.column(spec.build.keys[0]).nulls().cloned() {
+                        arranged = keep(arranged, nulls.into_inner())?;
+                    }
+                    keys.include(arranged.column(spec.build.keys[0]));
+                    columns.iter_mut().zip(arranged.columns()).for_each(|(column, values)| column.add(values));
+                    if arranged.rows() > 0 {
+                        spool.push(arranged)?;
+                    }
+                }
+                Ok::<_, SqlError>(())
+            })?;
+            if !may_hold(&mut words_held, columns.iter().map(ColumnSurvey::held_bytes).sum(), MINIMUM_BYTES)? {
+                columns.iter_mut().for_each(|column| column.values = Values::Unpackable);
+            }
+        }
+        Ok(Self { rows: spool.into_spool(), keys, columns })
+    }
+
+    /// Returns `None` if the rows do not suit a packed table, or `held` cannot be made to cover it.
+    pub(super) async fn pack(
+        &mut self,
+        spec: &JoinSpec,
+        meter: &Meter,
+        held: &mut Reservation,
+    ) -> Result<Option<(Header, Packed)>> {
+        let rows = self.rows.rows();
+        let span = if rows == 0 { 0 } else { self.keys.max.abs_diff(self.keys.min).saturating_add(1) };
+        let is_dense = span <= (MOST_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MOST_CODES);
+        let lanes: Option<Vec<_>> = self.columns.iter().map(ColumnSurvey::format).collect();
+        let Some(lanes) = lanes.filter(|_| is_dense && rows as u64 <= MOST_CODES) else { return Ok(None) };
+        let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, lanes };
+        let mut has_room = |header: &Header, repeats: usize| {
+            // While the rows are placed, each repeat has a counter too.
+            may_hold(held, header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>()), MINIMUM_BYTES)
+        };
+        if !has_room(&header, 0)? {
+            return Ok(None);
+        }
+
+        let mut keys = Keys { bits: vec![0; header.words()], ..Keys::default() };
+        for batch in self.rows.batches() {
+            meter.turn().await?;
+            meter.time(|| batch.map(|batch| keys.insert(batch.column(spec.build.keys[0]), header.least_key)))?;
+            if spec.needs_only_keys() {
+                keys.repeats.clear();
+            }
+            header.repeats = keys.repeats.len();
+            if !has_room(&header, keys.repeats.capacity())? {
+                return Ok(None);
+            }
+        }
+        keys.repeats.sort_unstable();
+        header.rows = keys.rows();
+
+        let lane = |(value, validity)| Lane { values: vec![0; rows * value], validity: vec![0; rows * validity] };
+        let mut lanes: Vec<_> = meter.time(|| header.widths(spec).map(lane).collect());
+        if !lanes.is_empty() {
+            let mut places = Places::new(&keys, &header);
+            for batch in self.rows.batches() {
+                meter.turn().await?;
+                meter.time(|| {
+                    let batch = batch?;
+                    let places = places.of(&batch, spec);
+                    for (number, lane) in lanes.iter_mut().enumerate() {
+                        self.columns[number].place(batch.column(number), &header.lanes[number], &places, lane);
+                    }
+                    Ok::<_, SqlError>(())
+                })?;
+            }
+        }
+        Ok(Some((header, Packed { keys, lanes })))
+    }
+}
+
+impl Keys {
+    fn insert(&mut self, keys: &dyn Array, least: i64) {
+        for_each_integer(keys, |key| {
+            let code = key.abs_diff(least);
+            let word = &mut self.bits[(code / 64) as usize];
+            if *word >> (code % 64) & 1 == 1 {
+                self.repeats.push(code);
+            }
+            *word |= 1 << (code % 64);
+        });
+    }
+}
+
+/// Gives each row its position in the table.
+struct Places<'a> {
+    header: &'a Header,
+    index: Index,
+    repeats: &'a [u64],
+    /// At the first of a key's repeats: how many of its rows have been placed.
+    placed: Vec<u32>,
+}
+
+impl<'a> Places<'a> {
+    fn new(keys: &'a Keys, header: &'a Header) -> Self {
+        let index = Index::of_bitmap(&keys.bits, header.span);
+        Self { header, index, repeats: &keys.repeats, placed: vec![0; keys.repeats.len()] }
+    }
+
+    fn of(&mut self, arranged: &Batch, spec: &JoinSpec) -> Vec<u32> {
+        let mut codes = Vec::new();
+        self.header.coding().encode(&spec.build.keys_of(arranged), &[false], arranged.rows(), &mut codes);
+        let mut places = Vec::with_capacity(codes.len());
+        self.index.find(&codes, &mut places);
+        if !self.repeats.is_empty() {
+            for (place, code) in places.iter_mut().zip(codes) {
+                let earlier_repeats = self.repeats.partition_point(|&repeat| repeat < code);
+                *place += earlier_repeats as u32;
+                if self.repeats.get(earlier_repeats) == Some(&code) {
+                    *place += self.placed[earlier_repeats];
+                    self.placed[earlier_repeats] += 1;
+                }
+            }
+        }
+        places
+    }
+}
+
+impl ColumnSurvey {
+    fn add(&mut self, values: &ArrayRef) {
+        self.has_nulls |= values.null_count() > 0;
+        match &mut self.values {
+            Values::Integers(extent) => extent.include(values),
+            Values::Words(words) => {
+                let strings = TextDictionary::of(values).map_or(values, TextDictionary::values);
+                let is_short = offsets(strings).is_some_and(|offsets| longest_string(offsets) <= LONGEST_WORD);
+                // A dictionary may have far more values than rows.
+                let is_kept = is_short && strings.len() <= MOST_WORDS.max(values.len()) && {
+                    words.intern_all(&as_bytes(strings));
+                    words.codes() <= MOST_WORDS
+                };
+                if !is_kept {
+                    self.values = Values::Unpackable;
+                }
+            }
+            Values::Fixed | Values::Unpackable => {}
+        }
+    }
+
+    fn held_bytes(&self) -> usize {
+        if let Values::Words(words) = &self.values { words.held_bytes() } else { 0 }
+    }
+
+    fn format(&self) -> Option<LaneFormat> {
+        let coding = match &self.values {
+            Values::Integers(Extent { min, max }) => match max.checked_sub(*min).map(u16::try_from) {
+                Some(Ok(most)) => LaneCoding::Distances { least: *min, most },
+                _ => LaneCoding::Verbatim,
+            },
+            Values::Words(words) => {
+                let word = |code| String::from_utf8(words.value(code).to_vec()).ok();
+                // The interner's code 0 is for NULL.
+                LaneCoding::Words((1..words.codes() as u32).map(word).collect::<Option<_>>()?)
+            }
+            Values::Fixed => LaneCoding::Verbatim,
+            Values::Unpackable => return None,
+        };
+        Some(LaneFormat { coding, has_nulls: self.has_nulls })
+    }
+
+    /// Writes each of `values` into the lane at its place.
+    fn place(&mut self, values: &ArrayRef, format: &LaneFormat, places: &[u32], lane: &mut Lane) {
+        if format.has_nulls {
+            let validity: Vec<_> = (0..values.len()).map(|row| values.is_valid(row).into()).collect();
+            scatter::<1>(&validity, places, &mut lane.validity);
+        }
+        let width = format.width(Layout::of(values));
+        let codes: Vec<u16> = match (&format.coding, &mut self.values) {
+            // The value beneath a NULL may be out of range.
+            (&LaneCoding::Distances { least, most }, _) => {
+                widened(values).into_iter().map(|value| (value.wrapping_sub(least) as u16).min(most)).collect()
+            }
+            (LaneCoding::Words(known), Values::Words(words)) => {
+                let text = TextDictionary::of(values);
+                let codes = words.intern_all(&as_bytes(text.map_or(values, TextDictionary::values)));
+                // A word that the survey has not seen is one that no row has.
+                let position = |code: i64| (code as usize).min(known.len()).saturating_sub(1) as u16;
+                match text {
+                    Some(text) => look_up(&codes, text.keys().values(), position),
+                    None => codes.into_iter().map(position).collect(),
+                }
+            }
+            _ if let Some(flags) = values.as_boolean_opt() => flags.values().iter().map(u16::from).collect(),
+            _ => {
+                let bytes = downcast_primitive_array!(
+                    values => values.values().inner().as_slice(),
+                    other => unreachable!("{other} is not packed"),
+                );
+                let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>, scatter::<32>];
+                return scatter[width.ilog2() as usize - 1](bytes, places, &mut lane.values);
+            }
+        };
+        if width == 1 {
+            scatter::<1>(&codes.iter().map(|&code| code as u8).collect::<Vec<_>>(), places, &mut lane.values);
+        } else {
+            scatter::<2>(codes.to_byte_slice(), places, &mut lane.values);
+        }
+    }
+}
+
+fn scatter<const WIDTH: usize>(values: &[u8], places: &[u32], lane: &mut [u8]) {
+    let (lane, _) = lane.as_chunks_mut::<WIDTH>();
+    values.as_chunks().0.iter().zip(places).for_each(|(value, &place)| lane[place as usize] = *value);
+}

@@ -1,0 +1,74 @@
+//! Says whether a join's table could be built once and broadcast, and how large it would then be.
+//!
+//! Such a table has a bit for each value in its key's range, and a byte or two for most columns. See
+//! [`plan::physical::TableBroadcast`].
+//!
+//! Invariant: only [`is_sound`] bears on answers. If the rows turn out not to suit, the executor broadcasts them as they are.
+
+use model::vocabulary::MOST_WORDS;
+use model::{Layout, Type};
+use plan::logical::JoinKind;
+
+use super::graph::{Graph, Operand};
+use super::is_within;
+use super::split::{RIGHT, Split};
+use crate::estimate::ColumnProfile;
+
+/// Even if no filter removes a row, the table must be no larger. That also bounds what a wrong estimate can cost.
+const MOST_BYTES: f64 = 48e6;
+/// Counts of distinct values are rough, so a key with this many for each row is taken to be unique.
+const NEARLY_UNIQUE: f64 = 0.9;
+const MOST_VALUES_PER_ROW: f64 = 64.0;
+const MOST_WORD_BYTES: f64 = 32.0;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PackedSize {
+    key_bytes: f64,
+    row_bytes: f64,
+}
+
+impl PackedSize {
+    pub fn bytes(self, rows: f64) -> f64 {
+        self.key_bytes + rows * self.row_bytes
+    }
+}
+
+/// Whether the join has one integer key, and needs no build row that matches nothing.
+pub fn is_sound(split: &Split, build: usize) -> bool {
+    let is_integer = |layout| matches!(layout, Layout::I16 | Layout::I32 | Layout::I64);
+    matches!(split.keys(), [key] if !key.nulls_equal && is_integer(key.operands[build].expr.ty().layout()))
+        && (*split.kind == JoinKind::Inner || build == RIGHT && *split.kind != JoinKind::Full)
+}
+
+/// Returns `None` unless that side, which has so many rows, is expected to suit. The join must be sound for it.
+pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
+    let Operand { expr, profile: key, .. } = split.keys()[0].operands[build];
+    let span = key.span(expr.ty())?;
+    if key.distinct < NEARLY_UNIQUE * rows || span > MOST_VALUES_PER_ROW * rows {
+        return None;
+    }
+    let joined = split.sets[0] | split.sets[1];
+    let mut row_bytes = 0.0;
+    for column in graph.columns.iter().filter(|column| column.relation & split.sets[build] != 0) {
+        let id = column.column.id;
+        let is_tested = || split.residual.iter().chain(&split.filters).any(|it| it.expr.columns().contains(&id));
+        if column.is_wanted || !is_within(column.users, joined) || is_tested() {
+            row_bytes += value_bytes(column.column.ty, graph.profile.columns.get(&id)?)?;
+        }
+    }
+    let size = PackedSize { key_bytes: span / 8.0, row_bytes };
+    (size.bytes(key.origin.stored_rows.max(rows)) <= MOST_BYTES).then_some(size)
+}
+
+fn value_bytes(ty: Type, profile: &ColumnProfile) -> Option<f64> {
+    let code_bytes = |values: f64| [(256.0, 1.0), (65_536.0, 2.0)].into_iter().find(|it| values <= it.0).map(|it| it.1);
+    let bytes = match ty.layout() {
+        Layout::Text if profile.domain <= MOST_WORDS as f64 && profile.width <= MOST_WORD_BYTES => {
+            code_bytes(profile.domain)?
+        }
+        Layout::Text | Layout::Bytes => return None,
+        Layout::I32 | Layout::I64 if let Some(bytes) = profile.span(ty).and_then(code_bytes) => bytes,
+        layout => layout.width().unwrap_or(1) as f64,
+    };
+    Some(bytes + f64::from(profile.null_fraction > 0.0))
+}
