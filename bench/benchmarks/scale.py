@@ -18,7 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -81,6 +81,9 @@ class Size:
         self.answers = []
         self.caps_held = True
         self.leader_idling = 0
+        self.idling = 0
+        # By the name and weight of each query that was run by itself: its processor seconds on a segment, in each repeat.
+        self.costs = defaultdict(list)
 
     def run(self, scratch):
         is_loaded = self.args.dir.exists()
@@ -99,6 +102,7 @@ class Size:
             time.sleep(IDLE_SECONDS)
             idle = spent_since(before, cluster)
             self.leader_idling = idle["leader"] / idle["seconds"]
+            self.idling = (idle["user"] + idle["kernel"]) / idle["seconds"]
             print_row("a host's idle second", idle, idle["seconds"] * self.hosts)
             spent, queries = self.close(cluster, record, "--decks", str(self.decks))
             print_row("a query of the close", spent, queries)
@@ -118,12 +122,15 @@ class Size:
         for answer in answers:
             if "error" in answer:
                 print(f"{answer['name']} failed: {answer['error']}")
-        return spent | {"seconds": max(answer["ended"] for answer in answers)}, sum("rows" in answer for answer in answers)
+        return spent | {"elapsed": spent["seconds"], "seconds": max(answer["ended"] for answer in answers)}, sum("rows" in answer for answer in answers)
 
     def each_query(self, cluster, record):
         for query in map(Query.read, sorted((self.args.workload / "queries").glob("*.sql"))):
-            decks = str(self.args.each)
-            print_row(f"  {query.weight:2} {query.name}", *self.close(cluster, record, "--only", f" {query.name}$", "--decks", decks, "--read-only"))
+            decks = str(self.args.each * self.decks // self.args.decks)
+            spent, count = self.close(cluster, record, "--only", f" {query.name}$", "--decks", decks, "--read-only")
+            print_row(f"  {query.weight:2} {query.name}", spent, count)
+            busy = spent["user"] + spent["kernel"] - self.idling * spent["elapsed"]
+            self.costs[query.name, query.weight].append(busy / count / self.hosts / int(self.args.segments_per_host))
 
     def commits(self, cluster):
         rows = 30 * self.hosts * int(self.args.segments_per_host)
@@ -145,6 +152,18 @@ class Size:
         return check.returncode == 0
 
 
+def compare_costs(sizes):
+    """Prints what each query costs a segment at each size, less idling. With perfect scaling the columns would be equal."""
+    print(f"{'ms on a segment':23}" + "".join(f"{size.hosts:7}" for size in sizes))
+    means = Counter()
+    total_weight = sum(weight for _, weight in sizes[0].costs)
+    for name, weight in sizes[0].costs:
+        costs = {size: statistics.median(size.costs[name, weight]) * 1e3 for size in sizes}
+        print(f"{weight:2} {name:20}" + "".join(f"{cost:7.1f}" for cost in costs.values()))
+        means.update({size: cost * weight / total_weight for size, cost in costs.items()})
+    print(f"{'the mean, by weight':23}" + "".join(f"{mean:7.1f}" for mean in means.values()))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
     servers.add_cluster_options(parser)
@@ -153,7 +172,7 @@ def main():
     parser.add_argument("--rows-per-host", type=int, default=10_000_000)
     parser.add_argument("--decks", type=int, default=3, help="for the largest cluster; smaller ones get more")
     parser.add_argument("--repeats", type=int, default=3, help="the sizes take turns")
-    parser.add_argument("--each", type=int, metavar="DECKS", help="also run each query by itself, as often as so many decks hold it")
+    parser.add_argument("--each", type=int, metavar="DECKS", help="also run each query by itself, as often as so many decks of the largest cluster hold it")
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
     args, rest = parser.parse_known_args()
 
@@ -164,6 +183,8 @@ def main():
             for size in sizes:
                 size.run(scratch)
         are_right = [args.no_check or size.answers_are_right(scratch) for size in sizes]
+    if args.each:
+        compare_costs(sizes)
     first = statistics.median(sizes[0].rates) * sizes[0].hosts
     for size in sizes:
         rate = statistics.median(size.rates)

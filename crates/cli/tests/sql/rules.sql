@@ -237,6 +237,12 @@ SELECT count(*) FROM long WHERE id IN (SELECT id FROM fact);
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: broadcast_join
 SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+SET ledgerline.exaggeration = 5;
+-- does not fire: table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON tag = name;
 -- fires: round_robin_join
 SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
 -- does not fire: round_robin_join

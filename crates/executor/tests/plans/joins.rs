@@ -3,8 +3,8 @@
 use expr::{Column, CompareOp, Expr};
 use ledgerline_executor::Tuning;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Numeric, Rule, SegmentId, SqlState, Type, Value};
-use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing};
+use model::{MotionId, Numeric, Rule, SegmentId, SqlState, Type, Value};
+use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing, TableBroadcast};
 use rand::prelude::*;
 
 use crate::build::*;
@@ -182,6 +182,37 @@ async fn every_kind_agrees_with_nested_loops_in_memory_and_spilled() {
         let case = Case::random(&mut StdRng::seed_from_u64(seed), kind);
         for tuning in [ROOMY, CRAMPED] {
             case.check(&cluster, tuning, &format!("seed {seed}")).await;
+        }
+    }
+}
+
+/// Has the table of a join on all segments built once.
+fn build_once(join: &mut Node) {
+    let Operator::Join(Join { table_broadcast, .. }) = &mut join.operator else { unreachable!() };
+    *table_broadcast = Some(TableBroadcast { motion: MotionId(fresh_id() as u16), expected_bytes: 0 });
+    let build = join.inputs.remove(1);
+    join.inputs.push(motion(build, Gang::All, Routing::Broadcast));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_built_once_takes_a_few_bytes_a_row_and_a_segment_without_room_for_it_spills() {
+    let cluster = Cluster::start().await;
+    for (rows, tuning) in [(1_000_000, ROOMY), (100_000, Tuning { force_spill: true, ..ROOMY })] {
+        let build = keyed(rows, 2);
+        let remainder = call("%", build.columns[1], 200);
+        let mut join = join_on_first(JoinKind::Inner, keyed(30_000, 5), compute(build, remainder));
+        join.columns = vec![join.inputs[1].columns[2]];
+        build_once(&mut join);
+        let id = join.id;
+        let outcome = cluster.run(gather(join), tuning).await.unwrap();
+        let mut expected: Vec<_> = (1..=15_000).map(|n| n * 5 % 200).collect();
+        expected.sort_unstable();
+        assert_eq!(sorted_ints(&outcome.rows()), expected);
+        assert_eq!(outcome.reports.iter().filter(|report| report.fired.contains(Rule::TableBroadcast)).count(), 1);
+        // Segment 1 is the head.
+        for metrics in outcome.metrics(id).step_by(2) {
+            assert!(metrics.peak_memory_bytes < 2 << 20);
+            assert_eq!(metrics.spilled_bytes > 0, tuning.force_spill);
         }
     }
 }

@@ -60,6 +60,15 @@ fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_br
         for (name, sql) in queries() {
             freight.plan(&sql).unwrap().plan.root.visit(&mut |node| {
                 let (Operator::Join(_), [probe, build]) = (&node.operator, &node.inputs[..]) else { return };
+                if let Some(table) = node.table_broadcast() {
+                    // A row that is moved takes more than these bytes on its two legs.
+                    let moved_bytes = 16.0 * probe.estimated_rows / 192.0;
+                    return assert!(
+                        table.expected_bytes as f64 <= moved_bytes.min(48e6),
+                        "{name}: {}",
+                        freight.explain(&sql)
+                    );
+                }
                 for (side, other) in [(probe, build), (build, probe)] {
                     if let Operator::Motion(Motion {
                         routing: Routing::Broadcast | Routing::CappedBroadcast { .. },
@@ -71,6 +80,20 @@ fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_br
                 }
             });
         }
+    }
+}
+
+#[test]
+fn on_192_segments_the_shippers_table_is_built_once_unless_it_needs_their_names() {
+    for growth in [5.0, 200.0] {
+        let freight = grown_freight(KESTREL, growth).with(|it| it.segments = 192);
+        let is_built_once = |column: &str| {
+            let sql = format!(
+                "SELECT {column}, max(e.weight_kg * p.region_id) FROM shipment_event e JOIN shipper p USING (shipper_id) GROUP BY 1"
+            );
+            freight.explain(&sql).contains("Hash Table: built on one segment")
+        };
+        assert!(is_built_once("p.industry") && !is_built_once("p.name"), "with {growth} times the rows");
     }
 }
 
