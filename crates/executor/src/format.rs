@@ -7,12 +7,12 @@ use model::call::Address;
 use model::{QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
-use crate::Job;
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::operators::join::{Header, LaneCoding, LaneFormat};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, ListJobs};
+use crate::{Job, MemoryNeed};
 
 model::formats! {
     struct Job {
@@ -56,6 +56,7 @@ model::formats! {
         5 => nodes: Vec<NodeMetrics>,
     }
 
+    struct MemoryNeed { 0 => minimum: usize, 1 => wanted: usize }
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 
     struct Header { 0 => least_key: i64, 1 => span: u64, 2 => rows: usize, 3 => repeats: usize, 4 => lanes: Vec<LaneFormat> }

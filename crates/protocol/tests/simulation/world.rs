@@ -28,11 +28,13 @@ pub enum Bug {
     TakeNoRecordForAbort,
     WalkPastTheGate,
     AcceptALateWriteSet,
+    AcceptAnEndedTransaction,
     ApplyAnOutdatedWriteSet,
     CountAFailedAttempt,
     EndStatementBeforeTheMirror,
     KeepTheFirstWriteSet,
     KeepTheOldLabel,
+    LeaveBundlesOutOfTheDigest,
     MixTwoPrimaries,
     OverlookLostStatements,
 }
