@@ -60,6 +60,6 @@ model::formats! {
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 
     struct Header { 0 => least_key: i64, 1 => span: u64, 2 => rows: usize, 3 => repeats: usize, 4 => lanes: Vec<LaneFormat> }
-    struct LaneFormat { 0 => coding: LaneCoding, 1 => has_nulls: bool }
+    struct LaneFormat { 0 => coding: LaneCoding, 1 => has_nulls: bool, 2 => shares: Option<usize> }
     enum LaneCoding { 0 => Verbatim, 1 => Distances { 0 => least: i64, 1 => most: u16 }, 2 => Words(0 => words: Vec<String>) }
 }

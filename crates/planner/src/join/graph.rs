@@ -354,6 +354,8 @@ fn without_most_duplicates(planner: &Planner, path: &Path, profile: &Profile, ke
         && !keys.is_empty()
         && keys.iter().all(|key| equal_means_same(key.ty));
     let groups = planner.local_groups(path, &keys, &profile.group(&keys));
-    let reduces = groups.output.rows < 0.75 * path.rows * planner.cluster.share(Sites::Spread);
+    // A relayed row is moved twice, so a smaller saving is worth trying for.
+    let most_kept = if planner.cluster.grid.has_relays() { 0.9 } else { 0.75 };
+    let reduces = groups.output.rows < most_kept * path.rows * planner.cluster.share(Sites::Spread);
     (is_allowed && reduces).then(|| planner.partial_groups(path.clone(), keys, Vec::new(), groups.output.width, groups))
 }

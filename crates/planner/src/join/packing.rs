@@ -49,11 +49,19 @@ pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<Pac
     }
     let joined = split.sets[0] | split.sets[1];
     let mut row_bytes = 0.0;
+    // Text columns share a byte for as long as it can number their combinations.
+    let mut combinations = f64::INFINITY;
     for column in graph.columns.iter().filter(|column| column.relation & split.sets[build] != 0) {
         let id = column.column.id;
         let is_tested = || split.residual.iter().chain(&split.filters).any(|it| it.expr.columns().contains(&id));
         if column.is_wanted || !is_within(column.users, joined) || is_tested() {
-            row_bytes += value_bytes(column.column.ty, graph.profile.columns.get(&id)?)?;
+            let profile = graph.profile.columns.get(&id)?;
+            row_bytes += value_bytes(column.column.ty, profile)?;
+            if column.column.ty.layout() == Layout::Text {
+                let is_shared = combinations * profile.domain <= 256.0;
+                combinations = profile.domain * if is_shared { combinations } else { 1.0 };
+                row_bytes -= f64::from(is_shared);
+            }
         }
     }
     let size = PackedSize { key_bytes: span / 8.0, row_bytes };

@@ -14,12 +14,19 @@ CREATE TABLE tb_repeats (row_id int, k int, v int, tag text) DISTRIBUTED BY (row
 INSERT INTO tb_repeats SELECT n, CASE WHEN n % 17 > 0 THEN n * n % 701 END, n, 'tag ' || n % 5 FROM generate_series(1, 1500) n;
 CREATE TABLE tb_ends (row_id int, big bigint, small smallint, v int) DISTRIBUTED BY (row_id);
 INSERT INTO tb_ends SELECT n, 9223372036854775807 - 2 * n, 20 - n, n FROM generate_series(0, 99) n;
+CREATE TABLE tb_words (row_id int, k int, a text, b text, c text, e text, g text, h text) DISTRIBUTED BY (row_id);
+INSERT INTO tb_words SELECT n, n, 'a' || n % 2, 'b' || n / 2 % 8, CASE WHEN n % 5 > 0 THEN 'c' || n / 16 % 16 END, 'e', 'g' || n % 3, 'h' || n % 100
+FROM generate_series(1, 3001) n;
 SET ledgerline.exaggeration = 5;
 
 -- Every layout that can be packed, with and without NULLs.
 SELECT f.id, byte, word, wide, tiny, price, free, ratio, share, is_open, day, span, kind, city, nothing, no_text
 FROM tb_fact f LEFT JOIN tb_dim d USING (k) WHERE f.id % 37 = 0 ORDER BY 1;
 SELECT kind, count(*), count(DISTINCT city), sum(byte), sum(d.k) FROM tb_fact f JOIN tb_dim d USING (k) GROUP BY 1 ORDER BY 1;
+-- Columns of few words share a lane.
+SELECT f.id, a, b, c, e, g, h FROM tb_fact f LEFT JOIN tb_words w USING (k) WHERE f.id % 7 = 0 ORDER BY 1;
+SELECT a, b, count(*), count(c) FROM tb_fact f LEFT JOIN tb_words w USING (k) GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT f.id, a FROM tb_fact f LEFT JOIN tb_words w USING (k) WHERE f.id % 11 = 0 ORDER BY 1;
 -- Keys with gaps, and a filter of them for the probe side.
 SELECT f.id, d.k, city FROM tb_fact f JOIN tb_dim d USING (k) WHERE d.row_id % 101 = 0 ORDER BY 1;
 SELECT f.id, city FROM tb_fact f LEFT JOIN tb_dim d ON f.k = d.k * 3 AND d.tiny = 2 WHERE f.id % 53 = 0 ORDER BY 1;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, StringArray, UInt32Array};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::batch::{concat, flat_bytes};
 use model::copying::{look_up, take, take_nulls};
 use model::dictionary::{DictionaryValues, TextDictionary};
@@ -90,7 +90,7 @@ pub enum BuildColumn {
 }
 
 pub enum Codes {
-    Bytes(Vec<u8>),
+    Bytes(ScalarBuffer<u8>),
     Words(Vec<u16>),
 }
 
@@ -134,7 +134,7 @@ impl BuildColumn {
                 let values =
                     if let Meaning::Text(values) = meaning { values.array().get_buffer_memory_size() } else { 0 };
                 let codes = match codes {
-                    Codes::Bytes(codes) => codes.capacity(),
+                    Codes::Bytes(codes) => codes.inner().capacity(),
                     Codes::Words(codes) => 2 * codes.capacity(),
                 };
                 codes + values + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
@@ -173,7 +173,7 @@ impl BuildColumn {
             Self::Plain(array) | Self::Text { array, .. } => Self::whole(take(&array, order)?),
             Self::Narrow { codes, nulls, meaning } => {
                 let codes = match codes {
-                    Codes::Bytes(_) => Codes::Bytes(codes.at(order.values(), |code| code as u8)),
+                    Codes::Bytes(_) => Codes::Bytes(codes.at(order.values(), |code| code as u8).into()),
                     Codes::Words(_) => Codes::Words(codes.at(order.values(), |code| code)),
                 };
                 Self::Narrow { codes, nulls: take_nulls(nulls.as_ref(), order), meaning }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BinaryArray, Int64Array};
 use arrow::datatypes::{Int64Type, ToByteSlice};
+use arrow::util::bit_iterator::BitIndexU32Iterator;
 use columnar::{KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder};
 use expr::ColumnId;
 use interconnect::Leg;
@@ -32,7 +33,7 @@ const SHARE_PER_FILTER: usize = 3;
 /// A filter may be enlarged to this size even if the broker has nothing to lend.
 const ASSURED_BYTES: usize = 32 << 10;
 /// A large filter travels in pieces of this many words.
-const PIECE_WORDS: usize = 16 << 10;
+const PIECE_WORDS: usize = 64 << 10;
 
 /// Collects one filter's keys from the workers of one site.
 pub struct FilterCollector {
@@ -244,19 +245,32 @@ async fn unite_small(local: &SiteContext, motion: MotionId, mut filter: KeyFilte
 }
 
 /// Leaves every site with the bitwise OR of all their words. No site holds more than a piece besides its own.
+///
+/// One segment of many has set few of the bits, so it sends their positions instead.
 async fn unite_words(local: &SiteContext, motion: MotionId, words: &mut [u64]) -> Result<()> {
     fn encode(words: &[u64]) -> Messages<'_> {
         Box::new(words.chunks(PIECE_WORDS).enumerate().map(|(number, piece)| {
             let number = Int64Array::from(vec![number as i64]);
-            let bytes = BinaryArray::from_iter_values([piece.to_byte_slice()]);
-            Ok(Batch::new(vec![Arc::new(number), Arc::new(bytes)], 1))
+            let ones: usize = piece.iter().map(|word| word.count_ones() as usize).sum();
+            let (words, positions) = match ones * size_of::<u32>() < size_of_val(piece) / 2 {
+                true => (&[][..], BitIndexU32Iterator::new(piece.to_byte_slice(), 0, 64 * piece.len()).collect()),
+                false => (piece, Vec::new()),
+            };
+            let [words, positions] =
+                [words.to_byte_slice(), positions.to_byte_slice()].map(|bytes| BinaryArray::from_iter_values([bytes]));
+            Ok(Batch::new(vec![Arc::new(number), Arc::new(words), Arc::new(positions)], 1))
         }))
     }
     let absorb = |words: &mut [u64], _: Leg, batch: &Batch| {
         let number = batch.column(0).as_primitive::<Int64Type>().value(0) as usize;
         let (theirs, _) = batch.column(1).as_binary::<i32>().value(0).as_chunks::<8>();
-        let piece = words.chunks_mut(PIECE_WORDS).nth(number).filter(|piece| piece.len() == theirs.len());
-        let piece = piece.ok_or_else(|| SqlError::internal("the sites disagree on the size of a run-time filter"))?;
+        let (positions, _) = batch.column(2).as_binary::<i32>().value(0).as_chunks::<4>();
+        let disagreement = || SqlError::internal("the sites disagree on the size of a run-time filter");
+        let piece = words.chunks_mut(PIECE_WORDS).nth(number);
+        let piece = piece.filter(|piece| theirs.is_empty() || piece.len() == theirs.len()).ok_or_else(disagreement)?;
+        for position in positions.iter().map(|&position| u32::from_le_bytes(position)) {
+            *piece.get_mut(position as usize / 64).ok_or_else(disagreement)? |= 1 << (position % 64);
+        }
         piece.iter_mut().zip(theirs).for_each(|(word, theirs)| *word |= u64::from_le_bytes(*theirs));
         Ok(())
     };

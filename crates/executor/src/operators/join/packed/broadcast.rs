@@ -157,11 +157,12 @@ impl Recipient<'_> {
             words += bytes_of(piece.first().ok_or_else(garbled)?)?.len() / size_of::<u64>();
             children.send(&message, words >= header.words()).await?;
             if let Some(whole) = &mut whole {
-                meter.time(|| whole.append(piece))?;
+                meter.time(|| whole.append(piece, &header, spec))?;
             } else {
                 let mut part = Packed::default();
                 part.keys.first_word = first_word;
-                let part = meter.time(|| part.append(piece).and_then(|()| part.unpack(&header, spec)))?;
+                let part =
+                    meter.time(|| part.append(piece, &header, spec).and_then(|()| part.unpack(&header, spec)))?;
                 for batch in part.batches(&header, spec) {
                     meter.turn().await?;
                     meter.time(|| self.writer.push_arranged(&batch?))?;

@@ -11,7 +11,8 @@
 //! ```
 //!
 //! The keys are a bitmap, and the rows lie in the order of their keys, so a key's rank in the bitmap finds its row. Each
-//! column is a *lane* of values of one width. [`pack`] makes it, and [`broadcast`] sends it in pieces.
+//! column is a *lane* of values of one width. Columns of few words share a lane of bytes, which numbers their combinations,
+//! so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it in pieces.
 //!
 //! Invariant: there is one row for each bit and one for each repeat, and every lane has a value for each row. A piece is
 //! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
@@ -19,6 +20,7 @@
 mod broadcast;
 mod pack;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -37,6 +39,9 @@ use super::keys::{Coding, Extent};
 use super::spec::JoinSpec;
 use super::table::{Members, Table};
 
+/// A row's validity is sent as one bit.
+const VALIDITY_FOLDS: usize = 8;
+
 /// What a receiver must know before it reads a piece.
 #[derive(Clone, Debug)]
 pub struct Header {
@@ -53,6 +58,8 @@ pub struct Header {
 pub struct LaneFormat {
     pub coding: LaneCoding,
     pub has_nulls: bool,
+    /// An earlier column whose lane it reads, in place of values of its own.
+    pub shares: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -61,7 +68,7 @@ pub enum LaneCoding {
     Verbatim,
     /// Integers as their distances from `least`, none of which is over `most`.
     Distances { least: i64, most: u16 },
-    /// Text as positions among these.
+    /// Text as positions among these, which repeat if the lane is shared.
     Words(Vec<String>),
 }
 
@@ -96,16 +103,36 @@ struct Unpacked {
 }
 
 impl LaneFormat {
-    fn width(&self, layout: Layout) -> usize {
-        let width_of = |most: usize| if most <= u8::MAX.into() { 1 } else { 2 };
+    /// `None` if the values are not codes.
+    fn greatest_code(&self) -> Option<usize> {
         match &self.coding {
-            LaneCoding::Verbatim => layout.width().unwrap_or(1),
-            LaneCoding::Distances { most, .. } => width_of((*most).into()),
-            LaneCoding::Words(words) => width_of(words.len().saturating_sub(1)),
+            LaneCoding::Verbatim => None,
+            LaneCoding::Distances { most, .. } => Some((*most).into()),
+            LaneCoding::Words(words) => Some(words.len().saturating_sub(1)),
         }
     }
 
-    fn column(&self, layout: Layout, lane: Lane, rows: usize) -> Result<BuildColumn> {
+    fn width(&self, layout: Layout) -> usize {
+        match self.greatest_code() {
+            _ if self.shares.is_some() => 0,
+            None => layout.width().unwrap_or(1),
+            Some(..=0xff) => 1,
+            Some(_) => 2,
+        }
+    }
+
+    /// How many of the lane's bytes are sent as one.
+    fn folds(&self) -> usize {
+        match self.greatest_code() {
+            Some(..=1) => 8,
+            Some(..=3) => 4,
+            Some(..=15) => 2,
+            _ => 1,
+        }
+    }
+
+    /// `earlier` are the table's columns before this one.
+    fn column(&self, layout: Layout, lane: Lane, rows: usize, earlier: &[BuildColumn]) -> Result<BuildColumn> {
         let Lane { values, validity } = lane;
         let width = self.width(layout);
         if values.len() != rows * width || validity.len() != if self.has_nulls { rows } else { 0 } {
@@ -113,7 +140,7 @@ impl LaneFormat {
         }
         let to_bits = |bytes: &[u8]| BooleanBuffer::collect_bool(rows, |row| bytes[row] != 0);
         let nulls = self.has_nulls.then(|| NullBuffer::new(to_bits(&validity)));
-        let (meaning, most) = match &self.coding {
+        let meaning = match &self.coding {
             LaneCoding::Verbatim => {
                 // The copy is aligned.
                 let values =
@@ -121,20 +148,22 @@ impl LaneFormat {
                 let data = ArrayData::builder(layout.data_type()).len(rows).add_buffer(values).nulls(nulls).build()?;
                 return Ok(BuildColumn::Plain(make_array(data)));
             }
-            LaneCoding::Distances { least, most } => (Meaning::Above(*least, layout), usize::from(*most)),
-            LaneCoding::Words(words) => {
-                let values = DictionaryValues::new(&StringArray::from_iter_values(words));
-                (Meaning::Text(values), words.len().saturating_sub(1))
-            }
+            LaneCoding::Distances { least, .. } => Meaning::Above(*least, layout),
+            LaneCoding::Words(words) => Meaning::Text(DictionaryValues::new(&StringArray::from_iter_values(words))),
         };
-        let (greatest, codes) = if width == 1 {
-            (values.iter().fold(0, |greatest, &code| greatest.max(code)).into(), Codes::Bytes(values))
-        } else {
-            let codes: Vec<_> = values.as_chunks().0.iter().map(|&code| u16::from_le_bytes(code)).collect();
-            (codes.iter().fold(0, |greatest, &code| greatest.max(code)), Codes::Words(codes))
+        let codes = match self.shares.map(|shared| earlier.get(shared)) {
+            Some(Some(BuildColumn::Narrow { codes: Codes::Bytes(codes), .. })) => Codes::Bytes(codes.clone()),
+            Some(_) => return Err(garbled()),
+            None if width == 1 => Codes::Bytes(values.into()),
+            None => Codes::Words(values.as_chunks().0.iter().map(|&code| u16::from_le_bytes(code)).collect()),
+        };
+        let greatest = match &codes {
+            Codes::Bytes(codes) => codes.iter().fold(0, |greatest, &code| greatest.max(code)).into(),
+            Codes::Words(codes) => codes.iter().fold(0, |greatest, &code| greatest.max(code)),
         };
         // Gathering text trusts the codes.
-        if usize::from(greatest) > most { Err(garbled()) } else { Ok(BuildColumn::Narrow { codes, nulls, meaning }) }
+        let is_sound = Some(greatest.into()) <= self.greatest_code();
+        if is_sound { Ok(BuildColumn::Narrow { codes, nulls, meaning }) } else { Err(garbled()) }
     }
 }
 
@@ -235,25 +264,27 @@ impl Packed {
         let Cut { words, repeats, rows } = cut;
         let keys =
             [&self.keys.bits[words.clone()], &self.keys.repeats[repeats.clone()]].map(ToByteSlice::to_byte_slice);
-        let lanes = self.lanes.iter().zip(header.widths(spec)).flat_map(|(lane, (value, validity))| {
-            [
-                &lane.values[rows.start * value..rows.end * value],
-                &lane.validity[rows.start * validity..rows.end * validity],
-            ]
-        });
-        keys.into_iter().chain(lanes).map(one_value).collect()
+        let mut parts: Vec<_> = keys.into_iter().map(one_value).collect();
+        for ((lane, format), (value, validity)) in self.lanes.iter().zip(&header.lanes).zip(header.widths(spec)) {
+            parts.push(one_value(&fold(&lane.values[rows.start * value..rows.end * value], format.folds())));
+            parts.push(one_value(&fold(&lane.validity[rows.start * validity..rows.end * validity], VALIDITY_FOLDS)));
+        }
+        parts
     }
 
     /// Adds the piece that follows those that it has.
-    fn append(&mut self, piece: &[ArrayRef]) -> Result<()> {
-        let [bits, repeats, lanes @ ..] = piece else { return Err(garbled()) };
-        for (words, part) in [(&mut self.keys.bits, bits), (&mut self.keys.repeats, repeats)] {
-            words.extend(bytes_of(part)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
-        }
-        self.lanes.resize_with(lanes.len() / 2, Lane::default);
-        for (lane, [values, validity]) in self.lanes.iter_mut().zip(lanes.as_chunks().0) {
-            lane.values.extend_from_slice(bytes_of(values)?);
-            lane.validity.extend_from_slice(bytes_of(validity)?);
+    fn append(&mut self, piece: &[ArrayRef], header: &Header, spec: &JoinSpec) -> Result<()> {
+        let [bits, repeats, parts @ ..] = piece else { return Err(garbled()) };
+        let words =
+            |part| Ok::<_, SqlError>(bytes_of(part)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
+        let rows = words(bits)?.map(|word| word.count_ones() as usize).sum::<usize>() + words(repeats)?.len();
+        self.keys.bits.extend(words(bits)?);
+        self.keys.repeats.extend(words(repeats)?);
+        self.lanes.resize_with(header.lanes.len(), Lane::default);
+        let lanes = self.lanes.iter_mut().zip(&header.lanes).zip(header.widths(spec));
+        for (((lane, format), (value, validity)), parts) in lanes.zip(parts.as_chunks::<2>().0) {
+            unfold(bytes_of(&parts[0])?, format.folds(), rows * value, &mut lane.values)?;
+            unfold(bytes_of(&parts[1])?, VALIDITY_FOLDS, rows * validity, &mut lane.validity)?;
         }
         Ok(())
     }
@@ -263,9 +294,11 @@ impl Packed {
             return Err(garbled());
         }
         let rows = self.keys.rows();
-        let formats = header.lanes.iter().zip(&spec.build.layouts);
-        let columns = formats.zip(self.lanes).map(|((format, &layout), lane)| format.column(layout, lane, rows));
-        Ok(Unpacked { columns: columns.collect::<Result<_>>()?, keys: self.keys })
+        let mut columns = Vec::new();
+        for ((format, &layout), lane) in header.lanes.iter().zip(&spec.build.layouts).zip(self.lanes) {
+            columns.push(format.column(layout, lane, rows, &columns)?);
+        }
+        Ok(Unpacked { columns, keys: self.keys })
     }
 }
 
@@ -314,9 +347,38 @@ impl Unpacked {
             Members::Many { starts, rows: (0..header.rows as u32).collect() }
         };
         drop(keys);
-        held.require(index.bytes() + members.bytes() + columns.iter().map(BuildColumn::held_bytes).sum::<usize>())?;
+        let bytes_of = |(column, format): (&BuildColumn, &LaneFormat)| {
+            column.held_bytes() - if format.shares.is_some() { header.rows } else { 0 }
+        };
+        held.require(index.bytes() + members.bytes() + columns.iter().zip(&header.lanes).map(bytes_of).sum::<usize>())?;
         Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held))
     }
+}
+
+/// Cuts small values into so many runs, and puts each run into other bits of the same bytes.
+fn fold(values: &[u8], folds: usize) -> Cow<'_, [u8]> {
+    if folds == 1 || values.is_empty() {
+        return values.into();
+    }
+    let mut folded = vec![0; values.len().div_ceil(folds)];
+    for (run, shift) in values.chunks(folded.len()).zip((0..8).step_by(8 / folds)) {
+        folded.iter_mut().zip(run).for_each(|(byte, value)| *byte |= value << shift);
+    }
+    folded.into()
+}
+
+/// Appends the `count` values that were folded.
+fn unfold(folded: &[u8], folds: usize, mut count: usize, values: &mut Vec<u8>) -> Result<()> {
+    if folded.len() != count.div_ceil(folds) {
+        return Err(garbled());
+    }
+    let bits = 8 / folds;
+    for shift in (0..8).step_by(bits) {
+        let run = &folded[..folded.len().min(count)];
+        values.extend(run.iter().map(|byte| byte >> shift & u8::MAX >> (8 - bits)));
+        count -= run.len();
+    }
+    Ok(())
 }
 
 fn one_value(bytes: &[u8]) -> ArrayRef {

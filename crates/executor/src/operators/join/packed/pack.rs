@@ -46,6 +46,10 @@ pub struct Survey {
 struct ColumnSurvey {
     has_nulls: bool,
     values: Values,
+    /// What a word's number is multiplied by, in a lane that is shared.
+    weight: u16,
+    /// How many words its rows have.
+    words: usize,
 }
 
 enum Values {
@@ -60,6 +64,8 @@ impl Survey {
     pub async fn of(mut rows: Rows, spec: &JoinSpec, meter: &Meter) -> Result<Self> {
         let column = |layout: &Layout| ColumnSurvey {
             has_nulls: false,
+            weight: 1,
+            words: 0,
             values: match layout {
                 Layout::I32 | Layout::I64 => Values::Integers(Extent::EMPTY),
                 Layout::Text => Values::Words(Interner::default()),
@@ -103,8 +109,7 @@ impl Survey {
         let rows = self.rows.rows();
         let span = if rows == 0 { 0 } else { self.keys.max.abs_diff(self.keys.min).saturating_add(1) };
         let is_dense = span <= (MOST_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MOST_CODES);
-        let lanes: Option<Vec<_>> = self.columns.iter().map(ColumnSurvey::format).collect();
-        let Some(lanes) = lanes.filter(|_| is_dense && rows as u64 <= MOST_CODES) else { return Ok(None) };
+        let Some(lanes) = self.formats().filter(|_| is_dense && rows as u64 <= MOST_CODES) else { return Ok(None) };
         let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, lanes };
         let mut has_room = |header: &Header, repeats: usize| {
             // While the rows are placed, each repeat has a counter too.
@@ -138,14 +143,46 @@ impl Survey {
                 meter.time(|| {
                     let batch = batch?;
                     let places = places.of(&batch, spec);
-                    for (number, lane) in lanes.iter_mut().enumerate() {
-                        self.columns[number].place(batch.column(number), &header.lanes[number], &places, lane);
+                    for (number, format) in header.lanes.iter().enumerate() {
+                        let values = batch.column(number);
+                        if format.has_nulls {
+                            let validity: Vec<_> = (0..values.len()).map(|row| values.is_valid(row).into()).collect();
+                            scatter::<1>(&validity, &places, &mut lanes[number].validity);
+                        }
+                        let lane = &mut lanes[format.shares.unwrap_or(number)].values;
+                        self.columns[number].place(values, format, &places, lane);
                     }
                     Ok::<_, SqlError>(())
                 })?;
             }
         }
         Ok(Some((header, Packed { keys, lanes })))
+    }
+
+    /// Chooses each column's format. Text columns share a lane for as long as their combinations fit in a byte.
+    fn formats(&mut self) -> Option<Vec<LaneFormat>> {
+        let mut formats: Vec<_> = self.columns.iter().map(ColumnSurvey::format).collect::<Option<_>>()?;
+        // Each group's columns, and the number of their combinations.
+        let mut groups: Vec<(Vec<usize>, usize)> = Vec::new();
+        for (number, column) in self.columns.iter_mut().enumerate().filter(|(_, column)| column.words > 0) {
+            match groups.iter_mut().find(|(_, combinations)| combinations * column.words <= 1 << u8::BITS) {
+                Some((members, combinations)) => {
+                    formats[number].shares = Some(members[0]);
+                    column.weight = *combinations as u16;
+                    members.push(number);
+                    *combinations *= column.words;
+                }
+                None => groups.push((vec![number], column.words)),
+            }
+        }
+        for (members, combinations) in groups {
+            for number in members {
+                let LaneCoding::Words(words) = &mut formats[number].coding else { unreachable!("it has words") };
+                let weight = usize::from(self.columns[number].weight);
+                *words = (0..combinations).map(|code| words[code / weight % words.len()].clone()).collect();
+            }
+        }
+        Some(formats)
     }
 }
 
@@ -209,6 +246,7 @@ impl ColumnSurvey {
                     words.intern_all(&as_bytes(strings));
                     words.codes() <= MOST_WORDS
                 };
+                self.words = words.codes() - 1;
                 if !is_kept {
                     self.values = Values::Unpackable;
                 }
@@ -235,26 +273,22 @@ impl ColumnSurvey {
             Values::Fixed => LaneCoding::Verbatim,
             Values::Unpackable => return None,
         };
-        Some(LaneFormat { coding, has_nulls: self.has_nulls })
+        Some(LaneFormat { coding, has_nulls: self.has_nulls, shares: None })
     }
 
     /// Writes each of `values` into the lane at its place.
-    fn place(&mut self, values: &ArrayRef, format: &LaneFormat, places: &[u32], lane: &mut Lane) {
-        if format.has_nulls {
-            let validity: Vec<_> = (0..values.len()).map(|row| values.is_valid(row).into()).collect();
-            scatter::<1>(&validity, places, &mut lane.validity);
-        }
+    fn place(&mut self, values: &ArrayRef, format: &LaneFormat, places: &[u32], lane: &mut [u8]) {
         let width = format.width(Layout::of(values));
         let codes: Vec<u16> = match (&format.coding, &mut self.values) {
             // The value beneath a NULL may be out of range.
             (&LaneCoding::Distances { least, most }, _) => {
                 widened(values).into_iter().map(|value| (value.wrapping_sub(least) as u16).min(most)).collect()
             }
-            (LaneCoding::Words(known), Values::Words(words)) => {
+            (_, Values::Words(words)) => {
                 let text = TextDictionary::of(values);
                 let codes = words.intern_all(&as_bytes(text.map_or(values, TextDictionary::values)));
                 // A word that the survey has not seen is one that no row has.
-                let position = |code: i64| (code as usize).min(known.len()).saturating_sub(1) as u16;
+                let position = |code: i64| (code as usize).min(self.words).saturating_sub(1) as u16 * self.weight;
                 match text {
                     Some(text) => look_up(&codes, text.keys().values(), position),
                     None => codes.into_iter().map(position).collect(),
@@ -267,14 +301,13 @@ impl ColumnSurvey {
                     other => unreachable!("{other} is not packed"),
                 );
                 let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>, scatter::<32>];
-                return scatter[width.ilog2() as usize - 1](bytes, places, &mut lane.values);
+                return scatter[width.ilog2() as usize - 1](bytes, places, lane);
             }
         };
-        if width == 1 {
-            scatter::<1>(&codes.iter().map(|&code| code as u8).collect::<Vec<_>>(), places, &mut lane.values);
-        } else {
-            scatter::<2>(codes.to_byte_slice(), places, &mut lane.values);
+        if width == 2 {
+            return scatter::<2>(codes.to_byte_slice(), places, lane);
         }
+        codes.iter().zip(places).for_each(|(&code, &place)| lane[place as usize] += code as u8);
     }
 }
 
