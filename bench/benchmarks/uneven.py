@@ -8,17 +8,20 @@ Builds nothing. Halving a host of one core takes a cgroup, and so root. Options 
 """
 
 import argparse
+import ctypes
 import json
 import os
+import random
 import re
 import signal
 import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import defaultdict
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -28,6 +31,10 @@ import servers
 from servers import pin
 
 QUOTA_PERIOD_MICROSECONDS = 10_000
+LIBC = ctypes.CDLL(None)
+CACHESTAT = 451
+LEAST_SQUEEZED_BYTES = 256 << 10
+SQUEEZE_EVERY_SECONDS = 0.1
 SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
 
 
@@ -61,6 +68,59 @@ def halved(pids, cores):
         for pid in (group / "cgroup.procs").read_text().split():
             (group.parent / "cgroup.procs").write_text(pid)
         group.rmdir()
+
+
+def cached_bytes(descriptor):
+    whole, counts = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+    if LIBC.syscall(CACHESTAT, descriptor, whole, counts, 0):
+        raise OSError("--page-cache needs Linux 6.5")
+    return counts[0] * os.sysconf("SC_PAGE_SIZE")
+
+
+def squeeze(folder, share):
+    """Drops pages of a host's files at random, until the cache holds about that share of what its primaries store."""
+    with ExitStack() as stack:
+        sizes = {}
+        for path in folder.rglob("*"):
+            with suppress(OSError):
+                if path.is_file() and (size := path.stat().st_size) > LEAST_SQUEEZED_BYTES:
+                    sizes[stack.enter_context(path.open("rb")).fileno()] = size
+        cached = {file: cached_bytes(file) for file in sizes}
+        # Half of the files are its mirrors'. Pages that are dirty stay, so it gives up at some point.
+        for _ in range(10 * len(sizes)):
+            if sum(cached.values()) <= share * sum(sizes.values()) / 2:
+                break
+            [file] = random.choices(list(cached), list(cached.values()))
+            os.posix_fadvise(file, random.randrange(8) * sizes[file] // 8, sizes[file] // 8, os.POSIX_FADV_DONTNEED)
+            cached[file] = cached_bytes(file)
+
+
+@contextmanager
+def small_page_cache(cluster, share):
+    folders = [Path(process["dir"]) for process in cluster.processes if process["role"] == "host"] if share else []
+    done = threading.Event()
+
+    def keep_squeezing():
+        while not done.wait(SQUEEZE_EVERY_SECONDS):
+            for folder in folders:
+                squeeze(folder, share)
+
+    thread = threading.Thread(target=keep_squeezing)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def bytes_read(processes):
+    """From the disk, and not from the page cache."""
+    total = 0
+    for process in processes:
+        with suppress(OSError):
+            total += int(re.search(r"(?m)^read_bytes: (\d+)", Path(f"/proc/{process['pid']}/io").read_text())[1])
+    return total
 
 
 def processor_seconds(processes):
@@ -125,7 +185,9 @@ class Bench:
         self.records.append(record)
         processes = self.cluster.status()["processes"]
         before = processor_seconds(processes)
+        read_before = bytes_read(processes)
         self.run_close(switch, record)
+        read = bytes_read(processes) - read_before
         used = {key: seconds - before[key] for key, seconds in processor_seconds(processes).items()}
         answers = [json.loads(line) for line in record.open()]
         elapsed = max(answer["ended"] for answer in answers if "sql" in answer)
@@ -139,7 +201,8 @@ class Bench:
         commits = [answer["ended"] - answer["began"] for answer in answers if answer["name"] == "post"]
         print(
             f"{case:9}{switch:4}{rate:8.0f} an hour in {elapsed:.1f} s; {sum(used.values()):.0f} processor s, "
-            f"{used_by('mirror') / sum(used.values()):.0%} on mirrors; slowest write {max(commits, default=0):.1f} s; hosts busy {busy}",
+            f"{used_by('mirror') / sum(used.values()):.0%} on mirrors; read {read / 1e6:.0f} MB; "
+            f"slowest write {max(commits, default=0):.1f} s; hosts busy {busy}",
             flush=True,
         )
 
@@ -194,6 +257,7 @@ def main():
     parser.add_argument("--cases", default="even,half,dead")
     parser.add_argument("--switches", default="off,on")
     parser.add_argument("--backfill-rate", help="such as 2MiB, so that a small copy's backfill lasts for a whole run")
+    parser.add_argument("--page-cache", type=float, metavar="SHARE", help="let each host cache only this share of its primaries' files; they must be on a disk")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--no-check", action="store_true", help="do not compare the answers with DuckDB's")
     args, rest = parser.parse_known_args()
@@ -210,8 +274,9 @@ def main():
             cluster.processes = cluster.status()["processes"]
             bench = Bench(args, cluster, closebench, scratch)
             bench.pin_hosts()
-            for _ in range(args.repeats):
-                bench.run_cases(args.cases.split(","))
+            with small_page_cache(cluster, args.page_cache):
+                for _ in range(args.repeats):
+                    bench.run_cases(args.cases.split(","))
             bench.summarise()
             cluster.processes = [process for process in cluster.processes if process["host"] != bench.victim]
             caps_held = cluster.check_processes()

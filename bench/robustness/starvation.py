@@ -3,18 +3,21 @@
 
 Many hosts are packed on a few cores, beside programs that only burn processor time. It counts what the cluster gave up
 although it was alive, and how often `status` called a live process down. It exits with 1 if it counted any.
+With --lose-host there is then one real failure, through which every answer must be right.
 
 Builds nothing. Options that are not listed here go to closebench.py.
 """
 
 import argparse
 import os
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -70,6 +73,13 @@ def watch(cluster, name, command, time_limit):
     return outcome != "FAILED" and not any(seen.values())
 
 
+def kill_last_host(cluster, args):
+    for process in cluster.processes:
+        if process["host"] == f"h{int(args.hosts) - 1}":
+            with suppress(ProcessLookupError):
+                os.kill(process["pid"], signal.SIGKILL)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
     servers.add_cluster_options(parser)
@@ -77,6 +87,7 @@ def main():
     parser.add_argument("--cores", type=int, default=2, help="that the whole cluster shares")
     parser.add_argument("--hogs", type=int, default=0, help="busy loops on those cores")
     parser.add_argument("--time-limit", type=int, default=600, help="seconds after which a step is stopped")
+    parser.add_argument("--lose-host", type=float, metavar="SECONDS", help="run the close once more, and kill a host this far into it")
     args, rest = parser.parse_known_args()
 
     with tempfile.TemporaryDirectory(prefix="ledgerline-starvation-") as scratch, servers.ledgerline(args) as cluster:
@@ -87,6 +98,13 @@ def main():
             outcomes = [watch(cluster, step, [*closebench, step], args.time_limit) for step in ["load", "run"]]
         if record.exists():
             outcomes.append(subprocess.run([*closebench, "check"]).returncode == 0)
+        outcomes.append(cluster.check_processes())
+        if args.lose_host is not None:
+            record.unlink(missing_ok=True)
+            with starved(cluster, args):
+                threading.Timer(args.lose_host, kill_last_host, [cluster, args]).start()
+                watch(cluster, "run that loses a host", [*closebench, "run"], args.time_limit)
+            outcomes.append(record.exists() and subprocess.run([*closebench, "check"]).returncode == 0)
         sys.exit(not all(outcomes))
 
 
