@@ -36,7 +36,14 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
-    enum LockMode { 0 => Append, 1 => Modify, 2 => Exclusive }
+    enum LockMode {
+        0 => Append,
+        1 => Modify,
+        2 => Exclusive,
+        140 => IntendAppend,
+        141 => IntendModify,
+        142 => IntendExclusive,
+    }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
     custom DictionaryValues {}
