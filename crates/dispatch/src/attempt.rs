@@ -145,10 +145,10 @@ impl Attempt<'_> {
 
     fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
         let mut need = executor::memory_need(plan, plan_bytes, &self.tuning.for_plan(plan));
-        if self.is_memory_retry {
-            need.minimum = need.minimum.max(self.view.leader.generous_minimum());
-            need.wanted = need.wanted.max(need.minimum);
-        }
+        let generous = self.view.leader.generous_minimum();
+        let with_tables = need.minimum + executor::packed_table_bytes(plan);
+        need.minimum = need.minimum.max(if self.is_memory_retry { generous } else { with_tables.min(generous) });
+        need.wanted = need.wanted.max(need.minimum);
         need
     }
 

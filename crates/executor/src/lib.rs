@@ -26,7 +26,7 @@ pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
 pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
 pub use runtime::executor::Executor;
-pub use runtime::memory_need::{MemoryNeed, memory_need};
+pub use runtime::memory_need::{MemoryNeed, memory_need, packed_table_bytes};
 pub use runtime::observation::{OBSERVED_SEGMENTS, ObserveJob};
 pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use tables::{NewFile, Tables};

@@ -36,6 +36,7 @@ struct Filling {
     spool: Spool,
     memory: Account,
     file: Option<SpillWriter>,
+    most_held_bytes: usize,
 }
 
 pub struct Spool {
@@ -49,7 +50,13 @@ pub struct Spool {
 impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
         let spool = Spool { columns, rows: 0, batches: Vec::new(), held: memory.reservation(), file: None };
-        Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None })))
+        Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, most_held_bytes: usize::MAX })))
+    }
+
+    /// Has it spill what is beyond so many bytes, even if more memory would be lent.
+    pub fn holding_at_most(self, bytes: usize) -> Self {
+        self.0.lock().most_held_bytes = bytes;
+        self
     }
 
     /// Finishes writing and returns the readable spool. It panics if another clone of this writer still exists.
@@ -62,10 +69,11 @@ impl SpoolWriter {
 impl Writer for SpoolWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let batch = compact(&batch)?;
-        let Filling { spool, memory, file } = &mut *self.0.lock();
+        let Filling { spool, memory, file, most_held_bytes } = &mut *self.0.lock();
         spool.rows += batch.rows();
         let must_yield = spool.held.should_yield();
-        if file.is_none() && !must_yield && spool.held.try_resize(spool.held.size() + batch.held_bytes()) {
+        let bytes = spool.held.size() + batch.held_bytes();
+        if file.is_none() && !must_yield && bytes <= *most_held_bytes && spool.held.try_resize(bytes) {
             spool.batches.push(batch);
             return Ok(());
         }

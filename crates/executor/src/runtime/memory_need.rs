@@ -62,6 +62,14 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     peak.with(MemoryNeed::exactly(QUERY_BYTES + PLAN_COPIES * plan_bytes), usize::saturating_add)
 }
 
+/// The memory for the packed tables that a plan broadcasts. It can finish without that, but far more slowly.
+pub fn packed_table_bytes(plan: &Plan) -> usize {
+    let mut bytes = 0;
+    plan.root.visit(&mut |node| bytes += node.table_broadcast().map_or(0, |table| table.expected_bytes as usize));
+    // An index is made beside the bitmap.
+    bytes + bytes / 4
+}
+
 fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
     (columns * each).min(widest + columns * BOOKKEEPING_BYTES)
 }

@@ -218,6 +218,17 @@ async fn a_table_that_is_built_once_takes_a_few_bytes_a_row_and_a_segment_withou
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rows_that_wait_to_be_packed_leave_room_for_their_table() {
+    let cluster = Cluster::with_pool(56 << 20).await;
+    let mut join = join_on_first(JoinKind::Inner, keyed(1000, 5), keyed(2_000_000, 1));
+    join.columns = vec![join.inputs[1].columns[1]];
+    build_once(&mut join);
+    let outcome = cluster.run(gather(join), ROOMY).await.unwrap();
+    assert_eq!(sorted_ints(&outcome.rows()), (1..=1000).map(|n| n * 5).collect::<Vec<_>>());
+    assert!(outcome.reports.iter().any(|report| report.fired.contains(Rule::TableBroadcast)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_kind_agrees_with_nested_loops_on_one_key_or_another() {
     let cluster = Cluster::start().await;
     for (seed, kind) in (0..600).zip(kinds().into_iter().cycle()) {

@@ -403,7 +403,7 @@ impl Outlet {
                     if batch.rows() == 0 {
                         continue;
                     }
-                    let flatten = if self.is_broadcast { Batch::flatten_sparse } else { Batch::flatten };
+                    let flatten = if self.is_broadcast || self.joins_batches { Batch::flatten_sparse } else { Batch::flatten };
                     let batch = self.meter.time(|| flatten(&batch))?;
                     buffered_rows += batch.rows();
                     buffered_bytes += batch.flat_bytes();

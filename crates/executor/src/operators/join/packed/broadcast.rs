@@ -99,8 +99,6 @@ impl Recipient<'_> {
     async fn pack_and_send(&mut self, rows: Rows) -> Result<Option<Whole>> {
         let Self { spec, meter, .. } = *self;
         let mut held = meter.memory.reservation();
-        // The waiting rows would otherwise take all that can be borrowed, and they can spill.
-        let _may_be_refused = held.try_resize(self.plan.expected_bytes as usize);
         let mut survey = Survey::of(coalesce(rows), spec, meter).await?;
         let children = self.to_children(self.pieces())?;
         if let Some((header, packed)) = survey.pack(spec, meter, &mut held).await?

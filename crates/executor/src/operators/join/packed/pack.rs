@@ -32,6 +32,9 @@ const LONGEST_WORD: usize = 128;
 /// A bitmap with more bits than this for each row would be larger than the rows, unless it is small anyway.
 const MOST_CODES_PER_ROW: u64 = 128;
 const FEW_CODES: u64 = 1 << 20;
+/// More rows than this wait on disk, so that they leave the query room for the table.
+const MOST_WAITING_BYTES: usize = 12 << 20;
+const MOST_REQUIRED_BYTES: usize = 64 << 20;
 /// Rows and groups are numbered in 32 bits.
 const MOST_CODES: u64 = 1 << 31;
 
@@ -75,7 +78,7 @@ impl Survey {
         };
         let mut columns: Vec<_> = spec.build.layouts[..spec.build.payload_columns()].iter().map(column).collect();
         let mut keys = Extent::EMPTY;
-        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory);
+        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory).holding_at_most(MOST_WAITING_BYTES);
         let mut words_held = meter.memory.reservation();
         while let Some(batch) = rows.try_next().await? {
             let mut pending = vec![batch];
@@ -113,9 +116,11 @@ impl Survey {
         let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, lanes };
         let mut has_room = |header: &Header, repeats: usize| {
             // While the rows are placed, each repeat has a counter too.
-            may_hold(held, header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>()), MINIMUM_BYTES)
+            let bytes = header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>());
+            // Giving up would cost every segment dearly, so it also asks for memory that would not be lent.
+            held.try_resize(bytes) || bytes <= MOST_REQUIRED_BYTES && held.require(bytes).is_ok()
         };
-        if !has_room(&header, 0)? {
+        if !has_room(&header, 0) {
             return Ok(None);
         }
 
@@ -127,7 +132,7 @@ impl Survey {
                 keys.repeats.clear();
             }
             header.repeats = keys.repeats.len();
-            if !has_room(&header, keys.repeats.capacity())? {
+            if !has_room(&header, keys.repeats.capacity()) {
                 return Ok(None);
             }
         }
