@@ -79,6 +79,14 @@ pub fn has_large_allowances(plan: &Plan) -> bool {
     would_gain && crate::job::loading(&plan.root).is_empty()
 }
 
+/// The memory for the packed tables that a plan broadcasts. It can finish without that, but far more slowly.
+pub fn packed_table_bytes(plan: &Plan) -> usize {
+    let mut bytes = 0;
+    plan.root.visit(&mut |node| bytes += node.table_broadcast().map_or(0, |table| table.expected_bytes as usize));
+    // An index is made beside the bitmap.
+    bytes + bytes / 4
+}
+
 fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
     (columns * each).min(widest + columns * BOOKKEEPING_BYTES)
 }
@@ -119,6 +127,9 @@ impl Sizer {
             }
             Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
             Flow::HashJoin | Flow::Breaker(_) if gang == Gang::Coordinator => return MemoryNeed::default(),
+            Flow::HashJoin if let Some(plan) = node.table_broadcast() => {
+                (plan.expected_bytes as usize, join::MINIMUM_BYTES)
+            }
             Flow::HashJoin => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
             Flow::Breaker(BreakerKind::Aggregate) => {
                 (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node))

@@ -3,8 +3,8 @@
 use expr::{Column, CompareOp, Expr};
 use ledgerline_executor::Tuning;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Numeric, Rule, SegmentId, SqlState, Type, Value};
-use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing};
+use model::{MotionId, Numeric, Rule, SegmentId, SqlState, Type, Value};
+use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing, TableBroadcast};
 use rand::prelude::*;
 
 use crate::build::*;
@@ -141,6 +141,7 @@ impl Case {
             residual: self.has_residual.then_some(residual),
             runtime_filters: Vec::new(),
             emptiness_exchange: None,
+            table_broadcast: None,
         };
         if self.is_on_any_key {
             let arm = |key: JoinKey| {
@@ -183,6 +184,48 @@ async fn every_kind_agrees_with_nested_loops_in_memory_and_spilled() {
             case.check(&cluster, tuning, &format!("seed {seed}")).await;
         }
     }
+}
+
+/// Has the table of a join on all segments built once.
+fn build_once(join: &mut Node) {
+    let Operator::Join(Join { table_broadcast, .. }) = &mut join.operator else { unreachable!() };
+    *table_broadcast = Some(TableBroadcast { motion: MotionId(fresh_id() as u16), expected_bytes: 0 });
+    let build = join.inputs.remove(1);
+    join.inputs.push(motion(build, Gang::All, Routing::Broadcast));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_built_once_takes_a_few_bytes_a_row_and_a_segment_without_room_for_it_spills() {
+    let cluster = Cluster::start().await;
+    for (rows, tuning) in [(1_000_000, ROOMY), (100_000, Tuning { force_spill: true, ..ROOMY })] {
+        let build = keyed(rows, 2);
+        let remainder = call("%", build.columns[1], 200);
+        let mut join = join_on_first(JoinKind::Inner, keyed(30_000, 5), compute(build, remainder));
+        join.columns = vec![join.inputs[1].columns[2]];
+        build_once(&mut join);
+        let id = join.id;
+        let outcome = cluster.run(gather(join), tuning).await.unwrap();
+        let mut expected: Vec<_> = (1..=15_000).map(|n| n * 5 % 200).collect();
+        expected.sort_unstable();
+        assert_eq!(sorted_ints(&outcome.rows()), expected);
+        assert_eq!(outcome.reports.iter().filter(|report| report.fired.contains(Rule::TableBroadcast)).count(), 1);
+        // Segment 1 is the head.
+        for metrics in outcome.metrics(id).step_by(2) {
+            assert!(metrics.peak_memory_bytes < 2 << 20);
+            assert_eq!(metrics.spilled_bytes > 0, tuning.force_spill);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_wait_to_be_packed_leave_room_for_their_table() {
+    let cluster = Cluster::with_pool(56 << 20).await;
+    let mut join = join_on_first(JoinKind::Inner, keyed(1000, 5), keyed(2_000_000, 1));
+    join.columns = vec![join.inputs[1].columns[1]];
+    build_once(&mut join);
+    let outcome = cluster.run(gather(join), ROOMY).await.unwrap();
+    assert_eq!(sorted_ints(&outcome.rows()), (1..=1000).map(|n| n * 5).collect::<Vec<_>>());
+    assert!(outcome.reports.iter().any(|report| report.fired.contains(Rule::TableBroadcast)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
