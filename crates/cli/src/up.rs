@@ -51,6 +51,9 @@ pub struct Options {
     /// The one folder that `COPY ... FROM 'file'` may read [default: none]
     #[arg(long)]
     pub load_folder: Option<PathBuf>,
+    /// A bucket that statements may name as `s3://BUCKET/...`, with the credentials of the AWS_ variables
+    #[arg(long = "bucket", value_name = "BUCKET")]
+    pub buckets: Vec<String>,
     /// Ask every client for a password, as a real cluster does; the first is in DIR/secrets/password
     #[arg(long)]
     pub authentication: bool,
@@ -146,6 +149,7 @@ fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     let mut config = ClusterConfig::loopback(id, hosts, segments_per_host, options.port.unwrap_or(5432))?;
     config.segment_memory = options.segment_memory.unwrap_or(config.segment_memory);
     config.load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
+    config.buckets.clone_from(&options.buckets);
     config.authentication = options.authentication.then_some(true);
     (config.client_tls, config.internal_tls) = (options.tls.then_some(true), options.tls.then_some(true));
     config.validate()?;
@@ -171,6 +175,7 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     let load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
     for (setting, differs) in [
         ("load_folder", load_folder.is_some() && config.load_folder != load_folder),
+        ("buckets", options.buckets.iter().any(|bucket| !config.buckets.contains(bucket))),
         ("authentication", options.authentication && !config.requires_authentication()),
         ("client_tls", options.tls && !config.encrypts_clients()),
         ("internal_tls", options.tls && !config.encrypts_internally()),

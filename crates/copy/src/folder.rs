@@ -1,6 +1,6 @@
-//! The one folder on a host from which COPY may read.
+//! The one folder on a host in which statements may read and write files.
 //!
-//! Invariant: nothing outside it is listed or read, and no error tells whether something outside it exists. A path is
+//! Invariant: nothing outside it is listed, read or written, and no error tells whether something outside it exists. A path is
 //! followed one step at a time, and each step must really lie inside. A link could be changed after that check, so
 //! the kernel is asked where an open file is before any of it is read. The cluster's own secrets and data count as
 //! outside, even if the folder was chosen so as to hold them.
@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use model::{HostId, Result, SqlError, SqlState};
@@ -33,24 +33,13 @@ pub struct Listed {
     pub inode: u64,
 }
 
-pub(crate) struct OpenFile {
-    file: File,
-    pub version: FileVersion,
-}
-
 impl LoadFolder {
     /// The files that a path names or a glob matches, and all those beneath the directories that it does.
     pub fn list(&self, pattern: &str) -> Result<Vec<Listed>> {
-        let (spelled, root) = self.root()?;
-        let path = Path::new(pattern);
-        let inside = path.strip_prefix(spelled).or(path.strip_prefix(&root)).unwrap_or(path);
-        let steps = inside.components().filter(|step| *step != Component::CurDir).map(|step| match step {
-            Component::Normal(step) => Ok(step.to_string_lossy()),
-            _ => Err(outside(pattern)),
-        });
+        let (root, steps) = self.steps(pattern)?;
         let mut walk = Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0 };
         let mut matches = vec![String::new()];
-        for step in steps.collect::<Result<Vec<_>>>()? {
+        for step in steps {
             matches = walk.step(&matches, &step)?;
         }
         while let Some(name) = matches.pop() {
@@ -59,7 +48,7 @@ impl LoadFolder {
         Ok(walk.files)
     }
 
-    pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<OpenFile> {
+    pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<File> {
         if host.is_some_and(|host| host != self.host) {
             return Err(SqlError::interrupted(format!("the reader of \"{}\" moved to another host", version.name)));
         }
@@ -69,27 +58,42 @@ impl LoadFolder {
         if !is_inside(&root, &fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?) {
             return Err(outside(name));
         }
-        let file = OpenFile { file, version: version.clone() };
-        file.check_unchanged().map(|()| file)
+        Ok(file)
+    }
+
+    /// Makes a directory and those above it, unless they are there. Returns where it really is.
+    pub(crate) fn make_directory(&self, path: &str) -> Result<PathBuf> {
+        let (root, steps) = self.steps(path)?;
+        let mut directory = root.clone();
+        let mut name = String::new();
+        for step in steps {
+            name = join(&name, &step);
+            match fs::create_dir(directory.join(step)) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                    return Err(SqlError::new(SqlState::IO_ERROR, format!("could not make \"{name}\": {error}")));
+                }
+                _ => directory = resolve(&root, &name)?.ok_or_else(|| outside(&name))?,
+            }
+        }
+        if is_inside(&root, &directory) { Ok(directory) } else { Err(outside(path)) }
+    }
+
+    /// Where the folder really is, and the names that lead from there along a path.
+    fn steps(&self, pattern: &str) -> Result<(PathBuf, Vec<String>)> {
+        let (spelled, root) = self.root()?;
+        let path = Path::new(pattern);
+        let inside = path.strip_prefix(spelled).or(path.strip_prefix(&root)).unwrap_or(path);
+        let steps = inside.components().filter(|step| *step != Component::CurDir).map(|step| match step {
+            Component::Normal(step) => Ok(step.to_string_lossy().into_owned()),
+            _ => Err(outside(pattern)),
+        });
+        Ok((root, steps.collect::<Result<_>>()?))
     }
 
     /// As it is spelt, and as it really is.
     fn root(&self) -> Result<(&Path, PathBuf)> {
         let spelled = self.path.as_deref().ok_or_else(no_load_folder)?;
         Ok((spelled, spelled.canonicalize().map_err(|error| unreadable(&spelled.to_string_lossy(), error))?))
-    }
-}
-
-impl OpenFile {
-    pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
-        self.file
-            .read_exact_at(buffer, position)
-            .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error))))
-    }
-
-    pub fn check_unchanged(&self) -> Result<()> {
-        let name = &self.version.name;
-        if version_of(name.clone(), &self.file.metadata()?)? == self.version { Ok(()) } else { Err(changed(name)) }
     }
 }
 
@@ -105,12 +109,7 @@ struct Walk {
 impl Walk {
     /// What one step of a pattern matches in any of `parents`.
     fn step(&mut self, parents: &[String], step: &str) -> Result<Vec<String>> {
-        if step.contains("**") {
-            return Err(SqlError::unsupported("** in a file pattern").hint("Name a directory to load all beneath it."));
-        }
-        let glob = glob::Pattern::new(step).map_err(|error| {
-            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid file pattern: {}", error.msg))
-        })?;
+        let glob = glob_of(step)?;
         let mut matches = Vec::new();
         for parent in parents {
             let Some(directory) = resolve(&self.root, parent)?.filter(|path| path.is_dir()) else { continue };
@@ -163,6 +162,15 @@ impl Walk {
     }
 }
 
+pub(crate) fn glob_of(step: &str) -> Result<glob::Pattern> {
+    if step.contains("**") {
+        return Err(SqlError::unsupported("** in a file pattern").hint("Name a directory to load all beneath it."));
+    }
+    glob::Pattern::new(step).map_err(|error| {
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid file pattern: {}", error.msg))
+    })
+}
+
 /// Where a name really leads, or `None` if there is nothing of that name.
 fn resolve(root: &Path, name: &str) -> Result<Option<PathBuf>> {
     let path = root.join(name);
@@ -190,12 +198,12 @@ fn join(directory: &str, entry: &str) -> String {
 }
 
 /// Such as a file that is still being written, or Spark's `_SUCCESS`.
-fn is_hidden(name: &str) -> bool {
+pub(crate) fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
 }
 
-fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {
-    Ok(FileVersion { name, bytes: metadata.len(), modified: metadata.modified()? })
+pub(crate) fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {
+    Ok(FileVersion { name, bytes: metadata.len(), modified: metadata.modified()?, tag: None })
 }
 
 pub fn no_load_folder() -> SqlError {
@@ -209,7 +217,7 @@ fn outside(name: &str) -> SqlError {
         .detail("The path must lead to something inside the load folder that is not the cluster's own, and must not use \"..\".")
 }
 
-fn changed(name: &str) -> SqlError {
+pub(crate) fn changed(name: &str) -> SqlError {
     SqlError::new(
         SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
         format!("file \"{name}\" changed while it was being loaded"),
@@ -217,7 +225,7 @@ fn changed(name: &str) -> SqlError {
     .hint("Write files under a name that begins with a dot, and rename them when they are complete.")
 }
 
-fn unreadable(name: &str, error: io::Error) -> SqlError {
+pub(crate) fn unreadable(name: &str, error: io::Error) -> SqlError {
     let state = match error.kind() {
         io::ErrorKind::NotFound => SqlState::UNDEFINED_FILE,
         io::ErrorKind::PermissionDenied => SqlState::INSUFFICIENT_PRIVILEGE,

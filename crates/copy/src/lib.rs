@@ -1,11 +1,15 @@
-//! COPY's text, CSV, binary and Parquet formats, and the files that it loads.
+//! COPY's text, CSV, binary and Parquet formats, and the files that it loads and writes.
 //!
 //! One client stream feeds the whole cluster, so the coordinator must do as little as it can for each byte. Its
 //! [`Splitter`] only finds where rows end; the pieces go to the segments, whose [`Parser`]s do the real work.
 //!
 //! Files take the same path, with a segment in the coordinator's place. Each host lists its [`LoadFolder`],
-//! [`share_out`] gives every file its readers, and a [`FileSplitter`] or a [`ParquetReader`] reads it.
+//! [`share_out`] gives every file its readers, and a [`FileSplitter`] or a [`ParquetReader`] reads it. A file
+//! may also be an object in a bucket, which the coordinator lists. An [`Exporter`] writes files to either place.
 
+mod bucket;
+mod encoding;
+mod export;
 mod folder;
 mod format;
 mod marks;
@@ -13,14 +17,17 @@ mod parquet;
 mod parser;
 mod piece;
 mod sharing;
+mod source;
 mod splitter;
 mod writer;
 
 pub use self::parquet::ParquetReader;
+pub use bucket::list_bucket;
+pub use export::{Exporter, begin_export, publish_export, remove_drafts};
 pub use folder::{Listed, LoadFolder, no_load_folder};
 pub use parser::Parser;
 pub use piece::{Piece, Rejection};
-pub use sharing::{HostFiles, Sharing, divide_into_rounds, share_out};
+pub use sharing::{HostFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
 

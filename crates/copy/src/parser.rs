@@ -8,6 +8,7 @@ use model::{Batch, Result, SqlError};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 
+use crate::encoding::to_utf8;
 use crate::marks::Marks;
 use crate::piece::{Piece, Rejection, place};
 use crate::splitter::rows_of;
@@ -56,6 +57,10 @@ impl Parser {
     }
 
     pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
+        self.parse_decoded(Piece { bytes: &to_utf8(piece.bytes, self.options.encoding), ..piece })
+    }
+
+    fn parse_decoded(&mut self, piece: Piece) -> Result<Batch> {
         let rows = match self.options.format {
             CopyFormat::Binary => self.parse_binary(piece)?,
             _ => self.parse_text(piece.bytes).map_err(|fault| self.locate(fault, piece))?,
@@ -65,6 +70,7 @@ impl Parser {
 
     /// Parses text or CSV, leaving out the rows that cannot be read. Only a piece that has one is tried row by row.
     pub fn sift(&mut self, piece: Piece, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Batch> {
+        let piece = Piece { bytes: &to_utf8(piece.bytes, self.options.encoding), ..piece };
         if let Ok(rows) = self.parse_text(piece.bytes) {
             return self.finish(piece, rows);
         }
@@ -85,7 +91,7 @@ impl Parser {
             }
             reject(Rejection { file: row.file, line: row.first_line, column, raw: Some(raw), error })?;
         }
-        self.parse(Piece { bytes: &sound, ..piece })
+        self.parse_decoded(Piece { bytes: &sound, ..piece })
     }
 
     /// Takes the rows that were just read from a piece.
@@ -123,10 +129,16 @@ impl Parser {
         let mut position = 0;
         let mut rows = 0;
         while position < piece.len() {
+            let row_start = position;
             let row_fault = |position, error| Fault { error, position, field: None };
             for (index, column) in columns.iter_mut().enumerate() {
                 if index > 0 {
                     if piece.get(position) != Some(&delimiter) {
+                        // As in Greenplum, an empty line is no row.
+                        if options.fills_missing_fields && position > row_start {
+                            column.reader.push(None).map_err(|error| row_fault(position, error))?;
+                            continue;
+                        }
                         return Err(row_fault(
                             position,
                             bad_format(format!("missing data for column \"{}\"", column.name)),

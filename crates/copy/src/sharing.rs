@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
-use plan::{FileVersion, LoadFile};
+use plan::{Compression, FileVersion, LoadFile, bucket_and_key};
 
 use crate::Listed;
 use crate::folder::{MAX_FILES, too_many_files};
@@ -52,9 +52,17 @@ pub fn share_out(mut hosts: Vec<HostFiles>, sharing: Sharing, is_parquet: bool) 
     Some(assigned.collect::<Vec<_>>()).filter(|files| files.len() <= MAX_FILES).ok_or_else(too_many_files)
 }
 
+/// Does the same for a bucket's objects, which every segment can read.
+pub fn share_out_bucket(mut objects: Vec<Listed>, segments: u16, is_parquet: bool) -> Vec<LoadFile> {
+    objects.sort_by(|a, b| natural_order(&a.version.name, &b.version.name));
+    assign(&objects, None, &(0..segments).map(SegmentId).collect::<Vec<_>>(), is_parquet)
+}
+
 /// Neighbouring files go to different readers, so that those being read at any moment are near each other in order.
 fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_parquet: bool) -> Vec<LoadFile> {
-    let mut turns = segments.iter().copied().step_by(if is_parquet { 1 } else { SEGMENTS_FED_BY_A_READER }).cycle();
+    let is_slow = |name: &str| Compression::of_file(name).is_some() || bucket_and_key(name).is_some();
+    let needs_all = is_parquet || files.iter().any(|file| is_slow(&file.version.name));
+    let mut turns = segments.iter().copied().step_by(if needs_all { 1 } else { SEGMENTS_FED_BY_A_READER }).cycle();
     let assign = |Listed { version, .. }: &Listed| {
         let wanted = if is_parquet { version.bytes / PARQUET_BYTES_FOR_A_READER } else { 1 };
         let readers = turns.clone().take((wanted as usize).clamp(1, segments.len())).collect();
@@ -111,7 +119,7 @@ fn check_all_alike(hosts: &[HostFiles]) -> Result<()> {
 fn check_all_different(hosts: &[HostFiles]) -> Result<()> {
     let mut owners = HashMap::new();
     for host in hosts {
-        for Listed { version: FileVersion { name, bytes, modified }, inode } in &host.files {
+        for Listed { version: FileVersion { name, bytes, modified, .. }, inode } in &host.files {
             if let Some(other) = owners.insert((name, bytes, modified, inode), &host.name) {
                 let message =
                     format!("hosts {other} and {} see the same \"{name}\", which would be loaded twice", host.name);
@@ -140,7 +148,7 @@ mod tests {
 
     fn host(number: u16, files: &[(&str, u64)]) -> HostFiles {
         let listed = |&(name, bytes): &(&str, u64)| Listed {
-            version: FileVersion { name: name.to_owned(), bytes, modified: SystemTime::UNIX_EPOCH },
+            version: FileVersion { name: name.to_owned(), bytes, modified: SystemTime::UNIX_EPOCH, tag: None },
             inode: number.into(),
         };
         let primaries = vec![SegmentId(2 * number), SegmentId(2 * number + 1)];

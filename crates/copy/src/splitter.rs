@@ -4,12 +4,17 @@
 //! any quotes, and a line feed ends a row exactly when an even number of quotes precede it. Counting is far quicker
 //! than walking the rows, which is needed only for an unusual ESCAPE or near something that looks like the end marker.
 
+use std::io::Read;
+use std::sync::Arc;
+
 use memchr::{memchr2, memchr3, memmem, memrchr};
+use memory::Account;
 use model::{Batch, Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
-use crate::folder::OpenFile;
+use crate::bucket::Access;
 use crate::piece::{Piece, place};
+use crate::source::OpenFile;
 use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 
 /// A piece is about this large, provided that no more than this is pushed at a time.
@@ -223,17 +228,19 @@ impl Splitter {
 
 /// Cuts one file into pieces.
 pub struct FileSplitter {
-    file: OpenFile,
+    file: Arc<OpenFile>,
+    text: Box<dyn Read + Send>,
     /// None once the file has ended.
     splitter: Option<Splitter>,
     buffer: Vec<u8>,
-    position: u64,
 }
 
 impl FileSplitter {
-    pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions) -> Result<Self> {
+    pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions, memory: &Account) -> Result<Self> {
         let splitter = Splitter { file: Some(file.version.name.clone()), ..Splitter::new(options) };
-        Ok(Self { file: folder.open(file)?, splitter: Some(splitter), buffer: Vec::new(), position: 0 })
+        let file = OpenFile::open(folder, file, Access::InOrder, memory)?;
+        let text = file.uncompressed().map_err(|error| file.explain(error))?;
+        Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new() })
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Batch>> {
@@ -244,12 +251,13 @@ impl FileSplitter {
     }
 
     fn read_piece(&mut self) -> Result<Option<Batch>> {
-        while let Some(splitter) = &mut self.splitter
-            && self.position < self.file.version.bytes
-        {
-            self.buffer.resize((self.file.version.bytes - self.position).min(PIECE_BYTES as u64) as usize, 0);
-            self.file.read_at(self.position, &mut self.buffer)?;
-            self.position += self.buffer.len() as u64;
+        while let Some(splitter) = &mut self.splitter {
+            self.buffer.clear();
+            self.buffer.reserve(PIECE_BYTES);
+            let read = self.text.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut self.buffer);
+            if read.map_err(|error| self.file.explain(error))? == 0 {
+                break;
+            }
             if let Some(piece) = splitter.push(&self.buffer)? {
                 return Ok(Some(piece));
             }

@@ -1,10 +1,11 @@
-//! COPY FROM files. The coordinator only asks the hosts what they have, and says who reads what.
+//! COPY FROM files, and external tables. The coordinator only asks the hosts what they have, and says who reads what.
 //!
 //! Invariant: the files are listed once, and each is in one round of the load. An attempt at a round may give a file
 //! other readers, but never leaves it out. If a host with files of its own has no primary, the load is refused.
+//! An external table's files are listed for each attempt, since no attempt keeps anything of another.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use copy::{HostFiles, Sharing};
 use futures::future::try_join_all;
@@ -12,27 +13,27 @@ use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
 use model::{HostId, Result, Retry, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
-use plan::{CopyOrigin, LoadFile};
+use plan::{CopyOrigin, LoadFile, Location, bucket_and_key};
 use segment_api::ListFiles;
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
 use crate::query::{Dispatch, LONGEST_PAUSE, RETRY_FOR};
+use crate::read_view::ReadView;
 use crate::status::QueryRecord;
 
-/// What the query loads, if it is a COPY FROM.
+/// The first thing that the query reads from files or from its client. A COPY FROM has only one.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
-    // A load has only one leaf.
-    let leaf = std::iter::successors(Some(&query.root), |plan| plan.inputs().first().copied()).last();
-    if let Some(Logical::CopyIn(copy)) = leaf { Some(copy) } else { None }
+    query.root.loads().first().copied()
 }
 
 /// Every segment writes to a load's log of rejected rows, which lay on all of them when the statement was bound.
 pub(crate) fn check_reject_log(query: &Query, catalog: &Catalog, segments: u16) -> Result<()> {
-    let Some(log) = load_of(query).and_then(|load| load.rejects.as_ref()?.log.as_ref()) else { return Ok(()) };
-    let mut tables = catalog.tables();
-    if tables.any(|table| table.segments < segments && table.storages().any(|storage| storage == log.storage)) {
-        return Err(SqlError::interrupted("the cluster gained a segment while the load began"));
+    for log in query.root.loads().into_iter().filter_map(|load| load.rejects.as_ref()?.log.as_ref()) {
+        let mut tables = catalog.tables();
+        if tables.any(|table| table.segments < segments && table.storages().any(|storage| storage == log.storage)) {
+            return Err(SqlError::interrupted("the cluster gained a segment while the load began"));
+        }
     }
     Ok(())
 }
@@ -41,9 +42,12 @@ impl Dispatch {
     /// Lists the files of a COPY, and divides them into rounds of about `round_bytes`. It waits out a failover.
     pub async fn rounds_of_files(&self, round_bytes: u64) -> Result<Vec<Vec<LoadFile>>> {
         let leader = &self.view.leader;
+        let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(&self.query) else {
+            return Err(SqlError::internal("only a COPY from files has files to list"));
+        };
         let give_up_at = Instant::now() + RETRY_FOR;
         loop {
-            match list(&self.query, &self.dispatcher, leader, leader.segments()).await {
+            match self.list(pattern, *is_parquet, leader.segments()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(LONGEST_PAUSE).await;
                 }
@@ -61,31 +65,68 @@ impl Dispatch {
         }
         round
     }
+
+    /// The query with the files that its external tables have now, and with readers for all its files.
+    pub(crate) async fn with_files(&self, segments: u16) -> Result<Cow<'_, Query>> {
+        let mut query = with_current_readers(&self.query, &self.view.leader, segments).await?;
+        let mut listed = Vec::new();
+        for load in self.query.root.loads() {
+            let CopyOrigin::External { locations, is_parquet, .. } = &load.origin else { continue };
+            if listed.contains(&&load.origin) {
+                continue;
+            }
+            listed.push(&load.origin);
+            let mut files = Vec::new();
+            for location in locations {
+                let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
+                files.extend(self.list(location, *is_parquet, segments).await.map_err(context)?);
+            }
+            // Several of Greenplum's locations often name one folder, so that more servers share the work.
+            let mut seen = HashSet::new();
+            files.retain(|file| seen.insert((file.host, file.version.name.clone())));
+            fill_in_external(&mut query.to_mut().root, &load.origin, &files);
+        }
+        Ok(query)
+    }
+
+    /// The files go only to `segments`, though the cluster may have more by now.
+    async fn list(&self, location: &str, is_parquet: bool, segments: u16) -> Result<Vec<LoadFile>> {
+        let location = Location::parse(location)?;
+        let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
+        let (files, place) = if let Some((bucket, key)) = bucket_and_key(&location.path) {
+            dispatcher.config.check_bucket(bucket)?;
+            let bucket = bucket.to_owned();
+            let key = key.to_owned();
+            let objects = tokio::task::spawn_blocking(move || copy::list_bucket(&bucket, &key)).await;
+            let objects =
+                objects.map_err(|error| SqlError::internal(format!("listing a bucket failed: {error}")))??;
+            (copy::share_out_bucket(objects, segments, is_parquet), "bucket")
+        } else {
+            let is_shared = dispatcher.config.load_folder.is_some();
+            let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
+            let hosts = ask_hosts(&location, sharing, dispatcher, leader, segments).await?;
+            (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
+        };
+        if files.is_empty() {
+            let message = format!("no file in the {place} matches \"{}\"", location.path);
+            return Err(SqlError::new(SqlState::UNDEFINED_FILE, message));
+        }
+        Ok(files)
+    }
 }
 
-/// The files go only to `segments`, though the cluster may have more by now.
-async fn list(query: &Query, dispatcher: &Dispatcher, leader: &LeaderHandle, segments: u16) -> Result<Vec<LoadFile>> {
-    let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(query) else {
-        return Err(SqlError::internal("only a COPY from files has files to list"));
-    };
-    let sharing = if dispatcher.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-    let files =
-        copy::share_out(ask_hosts(pattern, sharing, dispatcher, leader, segments).await?, sharing, *is_parquet)?;
-    if files.is_empty() {
-        return Err(SqlError::new(
-            SqlState::UNDEFINED_FILE,
-            format!("no file in the load folder matches \"{pattern}\""),
-        ));
+fn fill_in_external(plan: &mut Logical, unlisted: &CopyOrigin, found: &[LoadFile]) {
+    if let Logical::CopyIn(CopyIn { origin, .. }) = plan
+        && origin == unlisted
+        && let CopyOrigin::External { files, .. } = origin
+    {
+        *files = found.to_vec();
     }
-    Ok(files)
+    plan.inputs_mut().into_iter().for_each(|input| fill_in_external(input, unlisted, found));
 }
 
 /// The query with readers for its files that can see them now. A file that only one host has needs a primary there.
-pub(crate) async fn with_current_readers<'q>(
-    query: &'q Query,
-    leader: &LeaderHandle,
-    segments: u16,
-) -> Result<Cow<'q, Query>> {
+async fn with_current_readers<'q>(query: &'q Query, leader: &LeaderHandle, segments: u16) -> Result<Cow<'q, Query>> {
     let Some(CopyIn { origin: CopyOrigin::Files { files, .. }, .. }) = load_of(query) else {
         return Ok(Cow::Borrowed(query));
     };
@@ -113,7 +154,7 @@ fn fill_in(plan: &mut Logical, found: &[LoadFile]) {
 }
 
 async fn ask_hosts(
-    pattern: &str,
+    location: &Location,
     sharing: Sharing,
     dispatcher: &Dispatcher,
     leader: &LeaderHandle,
@@ -133,11 +174,17 @@ async fn ask_hosts(
     }
     if sharing == Sharing::OneFolder {
         hosts.retain(|_, primaries| !primaries.is_empty());
+    } else if let Some(named) = &location.host {
+        hosts.retain(|host, _| [&config.host(*host).name, &config.host(*host).address].contains(&named));
+        if hosts.is_empty() {
+            return Err(SqlError::new(SqlState::UNDEFINED_FILE, format!("no host \"{named}\" has a load folder"))
+                .hint("Name the files by their path alone to read those of every host."));
+        }
     }
     let ask = |(host, primaries): (HostId, Vec<(SegmentId, Route)>)| async move {
         let name = config.host(host).name.clone();
         let (segment, route) = primaries.first().ok_or_else(|| cannot_ask(&name))?;
-        let call = ListFiles { pattern: pattern.to_owned() };
+        let call = ListFiles { pattern: location.path.clone() };
         let files = tokio::select! {
             files = dispatcher.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
             () = leader.route_lost(*segment, route) => return Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),

@@ -253,7 +253,7 @@ impl Dispatch {
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
         }
-        let query = copy_files::with_current_readers(&self.query, leader, segments).await?;
+        let query = Box::pin(self.with_files(segments)).await?;
         self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
     }
 
@@ -362,8 +362,10 @@ impl Dispatch {
     }
 
     /// A transaction that has locked or written anything stays on the primaries, which alone hold its work.
+    /// So does a query that reads files, which were listed there.
     fn read_preference(&self) -> ReadPreference {
-        if self.view.txn.is_some() || !self.context.rules.is_enabled(Rule::MirrorReads) {
+        let reads_files = copy_files::load_of(&self.query).is_some();
+        if self.view.txn.is_some() || reads_files || !self.context.rules.is_enabled(Rule::MirrorReads) {
             ReadPreference::Primary
         } else if self.force_mirrors {
             ReadPreference::Mirror

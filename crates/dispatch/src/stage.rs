@@ -231,7 +231,7 @@ mod tests {
     }
 
     fn rows(node: u32, rows: u64) -> NodeMetrics {
-        NodeMetrics { node: NodeId(node), rows, busy_nanos: 0, peak_memory_bytes: 0, spilled_bytes: 0 }
+        NodeMetrics { node: NodeId(node), rows, busy_nanos: 0, peak_memory_bytes: 0, spilled_bytes: 0, rejected: 0 }
     }
 
     #[test]

@@ -63,6 +63,8 @@ pub struct JobReport {
     /// How many tables and partitions it wrote to.
     pub storages_written: u32,
     pub load: LoadCounters,
+    /// The drafts that it wrote for an export.
+    pub exported: Vec<String>,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
     /// Empty unless [`Tuning::reports_observations`] is set.

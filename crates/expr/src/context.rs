@@ -14,6 +14,8 @@ use crate::{Sleep, Wanted};
 pub struct Context {
     /// The session's `TimeZone`; empty means UTC.
     pub time_zone: String,
+    /// Whether the session's `DateStyle` reads `01/02/2024` as the first of February.
+    pub is_day_first: bool,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -29,6 +31,7 @@ pub struct Context {
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
+    pub is_day_first: bool,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub wanted: Wanted,
@@ -40,11 +43,20 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        let &Context { transaction_start, statement_start, .. } = context;
+        let &Context { is_day_first, transaction_start, statement_start, .. } = context;
         let system = context.system.clone();
         let sleep = context.sleep.clone();
         let wanted = context.wanted.clone();
-        Ok(Self { zone, rules: context.rules.clone(), transaction_start, statement_start, system, sleep, wanted })
+        Ok(Self {
+            zone,
+            is_day_first,
+            rules: context.rules.clone(),
+            transaction_start,
+            statement_start,
+            system,
+            sleep,
+            wanted,
+        })
     }
 
     /// What a clock on the session's wall showed when the transaction began.
@@ -53,6 +65,6 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now<'_> {
-        Now { zone: &self.zone, instant: self.transaction_start }
+        Now { zone: &self.zone, instant: self.transaction_start, is_day_first: self.is_day_first }
     }
 }

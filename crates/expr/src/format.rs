@@ -40,7 +40,8 @@ model::formats! {
         0 => time_zone: String,
         1 => transaction_start: i64,
         2 => statement_start: i64,
-        3 => rules: Rules; system, sleep, wanted
+        3 => rules: Rules,
+        #[since(V2)] 141 => is_day_first: bool; system, sleep, wanted
     }
 
     struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id }

@@ -71,6 +71,9 @@ pub struct ClusterConfig {
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
+    /// The buckets, in S3 or its like, that statements may read and write.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub buckets: Vec<String>,
     /// See [`ClusterConfig::requires_authentication`].
     #[serde(default)]
     pub authentication: Option<bool>,
@@ -137,6 +140,7 @@ impl ClusterConfig {
             backfill_rate: default_backfill_rate(),
             scrub_rate: None,
             load_folder: None,
+            buckets: Vec::new(),
             authentication: None,
             client_tls: None,
             internal_tls: None,
@@ -346,6 +350,14 @@ impl ClusterConfig {
     pub fn host_named(&self, name: &str) -> Result<HostId> {
         let found = self.host_ids().find(|host| self.host(*host).name == name);
         found.ok_or_else(|| invalid(format!("there is no host named \"{name}\"")))
+    }
+
+    pub fn check_bucket(&self, name: &str) -> Result<()> {
+        if self.buckets.iter().any(|bucket| bucket == name) {
+            return Ok(());
+        }
+        Err(SqlError::denied(format!("permission denied for bucket \"{name}\""))
+            .detail("It is not among the buckets of the cluster's configuration."))
     }
 
     pub fn load_folder_of(&self, host: HostId) -> Option<&Path> {

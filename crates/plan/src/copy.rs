@@ -11,6 +11,30 @@ pub enum CopyFormat {
     Binary,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Latin1,
+    Latin9,
+    Windows1252,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    Gzip,
+    Zstd,
+}
+
+impl Compression {
+    /// What a file's name suggests.
+    pub fn of_file(name: &str) -> Option<Self> {
+        [Compression::Gzip, Compression::Zstd].into_iter().find(|it| name.ends_with(it.extension()))
+    }
+
+    fn extension(self) -> &'static str {
+        if self == Compression::Gzip { ".gz" } else { ".zst" }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct CopyOptions {
     pub format: CopyFormat,
@@ -21,6 +45,10 @@ pub struct CopyOptions {
     pub escape: u8,
     /// Whether some rows may end in LF and others in CRLF, as they may in a load that tolerates bad rows.
     pub may_mix_line_ends: bool,
+    /// Whether the columns that a short row lacks are NULL.
+    pub fills_missing_fields: bool,
+    /// `None` for UTF-8.
+    pub encoding: Option<Encoding>,
     /// Positions among the copied columns.
     pub force_quote: Vec<usize>,
     pub force_not_null: Vec<usize>,
@@ -38,6 +66,8 @@ impl CopyOptions {
             quote: b'"',
             escape: b'"',
             may_mix_line_ends: false,
+            fills_missing_fields: false,
+            encoding: None,
             force_quote: Vec::new(),
             force_not_null: Vec::new(),
             force_null: Vec::new(),
@@ -54,15 +84,51 @@ pub enum CopyOrigin {
         is_parquet: bool,
         files: Vec<LoadFile>,
     },
+    /// An external table's files. They are listed each time that a query is planned.
+    External {
+        locations: Vec<String>,
+        is_parquet: bool,
+        files: Vec<LoadFile>,
+    },
+}
+
+/// The files to which a statement writes its rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Export {
+    /// In the load folder, or in a bucket.
+    pub folder: String,
+    /// If all the rows go to one file.
+    pub file_name: Option<String>,
+    pub needs_empty_folder: bool,
+    /// Tells this statement's files from those of others.
+    pub token: String,
+    pub columns: Vec<(String, Type)>,
+    /// `None` for Parquet.
+    pub options: Option<CopyOptions>,
+    pub compression: Option<Compression>,
+}
+
+impl Export {
+    pub fn extension(&self) -> String {
+        let format = match self.options.as_ref().map(|options| options.format) {
+            None => return ".parquet".to_owned(),
+            Some(CopyFormat::Text) => ".txt",
+            Some(CopyFormat::Csv) => ".csv",
+            Some(CopyFormat::Binary) => ".bin",
+        };
+        format!("{format}{}", self.compression.map_or("", Compression::extension))
+    }
 }
 
 /// A file, as it was when it was listed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileVersion {
-    /// Its path inside the load folder.
+    /// Its path inside the load folder, or `s3://bucket/key`.
     pub name: String,
     pub bytes: u64,
     pub modified: SystemTime,
+    /// What a bucket knows this content by.
+    pub tag: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -5,9 +5,9 @@ use std::time::SystemTime;
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Partitioning, TableColumn};
-use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId};
+use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId, Type};
 
-use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
+use crate::copy::{Compression, CopyFormat, Encoding, Export, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
@@ -31,14 +31,35 @@ model::formats! {
         7 => force_quote: Vec<usize>,
         8 => force_not_null: Vec<usize>,
         9 => force_null: Vec<usize>,
+        #[since(V2)] 141 => fills_missing_fields: bool,
+        #[since(V2)] 142 => encoding: Option<Encoding>,
+    }
+
+    enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }
+    enum Compression { 0 => Gzip, 1 => Zstd }
+
+    struct Export {
+        0 => folder: String,
+        1 => file_name: Option<String>,
+        2 => needs_empty_folder: bool,
+        3 => token: String,
+        4 => columns: Vec<(String, Type)>,
+        5 => options: Option<CopyOptions>,
+        6 => compression: Option<Compression>,
     }
 
     enum CopyOrigin {
         0 => Client,
         1 => Files { 0 => pattern: String, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
+        #[since(V2)] 141 => External { 0 => locations: Vec<String>, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
     }
 
-    struct FileVersion { 0 => name: String, 1 => bytes: u64, 2 => modified: SystemTime }
+    struct FileVersion {
+        0 => name: String,
+        1 => bytes: u64,
+        2 => modified: SystemTime,
+        #[since(V2)] 141 => tag: Option<String>,
+    }
 
     struct LoadFile {
         0 => version: FileVersion,
@@ -161,6 +182,7 @@ model::formats! {
         2 => segments: u16,
         3 => is_replicated: bool,
         #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
+        #[since(V2)] 141 => export: Option<Box<Export>>,
     }
 
     struct Scan {
@@ -284,6 +306,7 @@ model::formats! {
         2 => busy_nanos: u64,
         3 => peak_memory_bytes: u64,
         4 => spilled_bytes: u64,
+        #[advisory(V2)] 141 => rejected: u64,
     }
 
     struct Window {

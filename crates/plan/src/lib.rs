@@ -9,6 +9,7 @@ mod copy;
 mod disjunction;
 mod format;
 mod grid;
+mod location;
 pub mod logical;
 pub mod partitions;
 pub mod physical;
@@ -18,8 +19,12 @@ mod window;
 
 pub use checkpoint::{Checkpoint, Rounds, ScanPosition};
 pub use columns::Columns;
-pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
+pub use copy::{
+    Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
+    RejectPolicy,
+};
 pub use disjunction::keys_of_arms;
 pub use grid::{Grid, MotionPeers};
+pub use location::{Location, bucket_and_key};
 pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

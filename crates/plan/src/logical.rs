@@ -10,7 +10,7 @@ use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Table, TableColumn};
 use model::{ColumnNumber, ObjectId, SqlError};
 
-use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
+use crate::{Columns, CopyOptions, CopyOrigin, Export, RejectPolicy, Window};
 
 /// A plan, and which of its columns the client gets, under which names.
 #[derive(Clone, Debug)]
@@ -31,7 +31,7 @@ pub enum Logical {
         columns: Vec<Column>,
         rows: Vec<Vec<Expr>>,
     },
-    /// The rows that a COPY loads.
+    /// The rows that a COPY loads, or an external table's.
     CopyIn(CopyIn),
     /// Repeats each input row for each value of a series.
     Series {
@@ -123,6 +123,8 @@ pub enum Logical {
         values: Vec<Column>,
         checks: Vec<Check>,
         replaces: Option<Box<OldRows>>,
+        /// Where the rows go, if not into the table.
+        export: Option<Box<Export>>,
     },
 }
 
@@ -274,6 +276,22 @@ impl Logical {
     /// Whether it calls a function that has an effect, and so must not be run twice.
     pub fn has_effect(&self) -> bool {
         self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
+    }
+
+    /// Whatever it reads from files or from its client.
+    pub fn loads(&self) -> Vec<&CopyIn> {
+        match self {
+            Logical::CopyIn(copy) => vec![copy],
+            _ => self.inputs().into_iter().flat_map(Logical::loads).collect(),
+        }
+    }
+
+    /// The files that it writes, if any.
+    pub fn export(&self) -> Option<&Export> {
+        match self {
+            Logical::Insert { export, .. } => export.as_deref(),
+            _ => self.inputs().into_iter().find_map(Logical::export),
+        }
     }
 
     pub fn outputs(&self) -> Vec<Column> {

@@ -10,7 +10,7 @@ use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
-use crate::{Checkpoint, CopyOptions, Grid, LoadFile, Window};
+use crate::{Checkpoint, CopyOptions, Export, Grid, LoadFile, Window};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -165,6 +165,8 @@ pub struct TableRef {
     pub is_replicated: bool,
     /// The columns on which new files must have Bloom filters.
     pub indexed: Vec<ColumnNumber>,
+    /// Where inserted rows go, if not to its partitions.
+    pub export: Option<Box<Export>>,
 }
 
 impl TableRef {
@@ -176,6 +178,7 @@ impl TableRef {
             segments: u16::MAX,
             is_replicated: false,
             indexed: Vec::new(),
+            export: None,
         }
     }
 }
@@ -569,6 +572,8 @@ pub struct NodeMetrics {
     pub busy_nanos: u64,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// The rows of a file that it could not read, and left out.
+    pub rejected: u64,
 }
 
 /// What one site has seen of one node so far, for comparing with the planner's estimates.

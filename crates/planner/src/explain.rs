@@ -365,6 +365,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
         Operator::OnlyOn(segment) => format!("Only on segment {segment}"),
         Operator::Delete { table, .. } => format!("Delete on {}", table.name),
         Operator::Insert { table, replaces: Some(_), .. } => format!("Update on {}", table.name),
+        Operator::Insert { table, .. } if let Some(export) = &table.export => format!("Export to {}", export.folder),
         Operator::Insert { table, .. } => format!("Insert on {}", table.name),
     }
 }

@@ -22,6 +22,7 @@ pub(crate) enum Kind {
     Integer(i64, i64),
     Milliseconds,
     TimeZone,
+    DateStyle,
     /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
     Only(&'static [&'static str]),
     Isolation,
@@ -65,12 +66,14 @@ const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Defi
     Definition { name, default, kind, reported: true }
 }
 
+pub(crate) const DAY_FIRST: &str = "ISO, DMY";
+
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),
     setting("bytea_output", "hex", Kind::Only(&["hex"])),
     reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
     setting("client_min_messages", "notice", Kind::Text),
-    reported("DateStyle", "ISO, MDY", Kind::Only(&["iso", "isomdy", "mdy", "isous", "us"])),
+    reported("DateStyle", "ISO, MDY", Kind::DateStyle),
     setting("default_table_access_method", "columnar", Kind::Only(&["columnar", "heap", "aocolumn", "aorow"])),
     setting("default_tablespace", "", Kind::Only(&["", "pgdefault"])),
     setting("default_transaction_isolation", "read committed", Kind::Isolation),
@@ -211,6 +214,9 @@ impl Settings {
 
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let default = self.startup.get(name).map(String::as_str).or(definition(name).map(|d| d.default));
+        // The style of output alone leaves the order of input as it is.
+        let keeps_order = name == "datestyle" && value.is_some_and(|value| value.trim().eq_ignore_ascii_case("iso"));
+        let value = if keeps_order { Some(self.text(name)) } else { value };
         let value = canonical(name, value.or(default).unwrap_or_default())?;
         if (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len)) > MOST_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the session's settings are too long")
@@ -420,6 +426,12 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
         },
         Kind::Milliseconds => milliseconds(value).map(spell_milliseconds).ok_or_else(invalid),
         Kind::Rules => Ok(value.parse::<RuleSet>()?.to_string()),
+        Kind::DateStyle => match letters.replacen("iso", "", 1).as_str() {
+            "" if letters.is_empty() => Err(unsupported()),
+            "" | "mdy" | "us" | "noneuro" | "noneuropean" => Ok(definition.default.to_owned()),
+            "dmy" | "euro" | "european" => Ok(DAY_FIRST.to_owned()),
+            _ => Err(unsupported()),
+        },
         Kind::TimeZone => expr::check_time_zone(value),
         Kind::Only(spellings) => {
             spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported)

@@ -164,8 +164,9 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn command(&mut self, command: &Command) -> Result<Statement> {
+    pub fn command(&mut self, command: &Command) -> Result<Statement> {
         Ok(match command {
+            Command::Query(query) if let Some(statement) = self.truncate_error_log(query)? => statement,
             Command::Query(query) => {
                 let rows = self.query(query)?;
                 Statement::Query(self.finish(rows)?)
@@ -196,14 +197,14 @@ impl<'a> Binder<'a> {
                 }
             }
             Command::Copy(copy) => self.copy(copy)?,
-            Command::CopyOnServer if self.is_superuser() => {
-                let refusal = SqlError::unsupported("COPY to a file, or with a program,");
+            Command::CopyWithProgram if self.is_superuser() => {
+                return Err(SqlError::unsupported("COPY with a program").hint("Use psql's \\copy instead."));
+            }
+            Command::CopyWithProgram => {
+                let refusal = SqlError::denied("permission denied to COPY with a program");
                 return Err(refusal.hint("Use psql's \\copy instead."));
             }
-            Command::CopyOnServer => {
-                let refusal = SqlError::denied("permission denied to COPY to a file, or with a program");
-                return Err(refusal.hint("Use psql's \\copy instead."));
-            }
+            Command::External(command) => self.external_command(command)?,
             Command::Analyze(names) => Statement::Analyze(self.tables_to_maintain(names, "analyze")?),
             Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
             Command::Cluster { table, index } => self.cluster(table.as_deref(), index.as_deref())?,

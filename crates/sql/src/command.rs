@@ -35,8 +35,9 @@ pub(crate) enum Command {
         arguments: Vec<ast::Expr>,
     },
     Copy(Copy),
-    /// To a file, or to or from a program. It is refused, but how depends on who asks.
-    CopyOnServer,
+    /// It is refused, but how depends on who asks.
+    CopyWithProgram,
+    External(Box<ExternalCommand>),
     /// No names means every table.
     /// Each table, with the columns that were listed for it.
     Analyze(Vec<(Name, Vec<String>)>),
@@ -122,7 +123,7 @@ pub(crate) enum Commented {
 
 pub(crate) struct Copy {
     pub rows: CopyRows,
-    /// The file, directory or glob to load. Without one, the rows come from the client or go to it.
+    /// The file, directory or glob to load or write. Without one, the rows come from the client or go to it.
     pub path: Option<String>,
     pub options: Vec<(String, OptionValue)>,
     pub rejects: Option<RejectClause>,
@@ -130,9 +131,25 @@ pub(crate) struct Copy {
     pub file_log: Option<String>,
 }
 
-/// `[LOG ERRORS [INTO table]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
+/// CREATE, ALTER or DROP EXTERNAL TABLE.
+pub(crate) struct ExternalCommand {
+    /// The same statement for an ordinary table.
+    pub command: Command,
+    /// What CREATE says besides.
+    pub definition: Option<ExternalDefinition>,
+}
+
+pub(crate) struct ExternalDefinition {
+    pub locations: Vec<String>,
+    pub is_writable: bool,
+    pub options: Vec<(String, Vec<String>)>,
+    pub rejects: Option<RejectClause>,
+}
+
+/// `[LOG ERRORS [INTO table | PERSISTENTLY]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
 pub(crate) struct RejectClause {
     pub logs: bool,
+    pub is_persistent: bool,
     pub into: Option<Name>,
     pub limit: plan::RejectLimit,
 }
@@ -143,6 +160,7 @@ pub(crate) enum CopyRows {
     OutOfQuery(Box<ast::Query>),
 }
 
+#[derive(Clone)]
 pub(crate) enum OptionValue {
     None,
     One(String),

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use model::catalog::Privileges;
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical};
-use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
+use plan::{CopyFormat, CopyOptions, CopyOrigin, Encoding, RejectPolicy};
 
 use crate::binder::Binder;
 use crate::column_names::{check_distinct_columns, column_positions};
@@ -16,15 +16,21 @@ use crate::{Statement, WriteVerb};
 
 impl Binder<'_> {
     pub fn copy(&mut self, copy: &Copy) -> Result<Statement> {
+        if copy.path.is_some() && !matches!(copy.rows, CopyRows::IntoTable(..)) {
+            self.require_may_write_files()?;
+        }
         let rows = match &copy.rows {
             CopyRows::IntoTable(table, columns) => return self.copy_in(table, columns, copy),
             CopyRows::OutOfQuery(query) => self.query(query)?,
             CopyRows::OutOfTable(name, columns) => {
-                let positions = column_positions(&*self.table(name)?, columns)?;
+                let positions = column_positions(&*self.any_table(name)?, columns)?;
                 let (plan, source) = self.read_relation(name, None)?;
                 Rows::new(plan, positions.into_iter().map(|position| source.fields[position].clone()).collect())
             }
         };
+        if let Some(path) = &copy.path {
+            return self.copy_to_files(rows, path, &copy.options);
+        }
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
         Ok(Statement::CopyOut { options: options(&copy.options, &names, false)?, query: self.finish(rows)? })
     }
@@ -95,7 +101,7 @@ fn not_available(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
 }
 
-fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<CopyOptions> {
+pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<CopyOptions> {
     if !given.iter().map(|(name, _)| name).all_unique() {
         return Err(syntax_error("conflicting or redundant options"));
     }
@@ -104,21 +110,21 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
         None | Some("text") => CopyFormat::Text,
         Some("csv") => CopyFormat::Csv,
         Some("binary") => CopyFormat::Binary,
-        Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for loading files")),
+        Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for files")),
         Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
     let mut options = CopyOptions::new(format);
     for (name, value) in given {
         let spoken = name.replace('_', " ");
         match name.as_str() {
-            "delimiter" | "null" | "header" if format == CopyFormat::Binary => {
+            "delimiter" | "null" | "header" | "fill_missing_fields" if format == CopyFormat::Binary => {
                 return Err(syntax_error(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
             }
             "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if format != CopyFormat::Csv => {
                 return Err(not_available(format!("COPY {spoken} available only in CSV mode")));
             }
             "force_quote" if is_in => return Err(not_available("COPY force quote only available using COPY TO")),
-            "force_not_null" | "force_null" if !is_in => {
+            "force_not_null" | "force_null" | "fill_missing_fields" if !is_in => {
                 return Err(not_available(format!("COPY {spoken} only available using COPY FROM")));
             }
             "format" => {}
@@ -135,8 +141,8 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
             "force_quote" => options.force_quote = positions(name, value, columns)?,
             "force_not_null" => options.force_not_null = positions(name, value, columns)?,
             "force_null" => options.force_null = positions(name, value, columns)?,
-            "encoding" if matches!(text(name, value)?.to_lowercase().as_str(), "utf8" | "utf-8" | "unicode") => {}
-            "encoding" => return Err(SqlError::unsupported("COPY in any encoding but UTF8")),
+            "fill_missing_fields" => options.fills_missing_fields = value.boolean(name)?,
+            "encoding" => options.encoding = encoding(text(name, value)?, is_in && format != CopyFormat::Binary)?,
             _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
         }
     }
@@ -145,6 +151,18 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
     }
     check_unambiguous(&options)?;
     Ok(options)
+}
+
+fn encoding(name: &str, is_text_in: bool) -> Result<Option<Encoding>> {
+    let letters: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
+    match letters.to_ascii_lowercase().as_str() {
+        "utf8" | "unicode" => Ok(None),
+        "latin1" | "iso88591" if is_text_in => Ok(Some(Encoding::Latin1)),
+        "latin9" | "iso885915" if is_text_in => Ok(Some(Encoding::Latin9)),
+        "win1252" | "windows1252" if is_text_in => Ok(Some(Encoding::Windows1252)),
+        _ => Err(SqlError::unsupported(format!("the encoding \"{name}\" here"))
+            .hint("Text can be read as UTF8, LATIN1, LATIN9 or WIN1252, and is written as UTF8.")),
+    }
 }
 
 fn check_unambiguous(options: &CopyOptions) -> Result<()> {

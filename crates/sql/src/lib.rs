@@ -20,6 +20,7 @@ mod copy;
 mod deferred;
 mod define;
 mod environment;
+mod external;
 mod in_memory;
 mod keywords;
 mod partition_command;

@@ -25,6 +25,11 @@ pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{}\" does not exist", name.join(".")))
 }
 
+pub(crate) fn is_external(table: &Table) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an external table", table.name.name))
+        .detail("A readable one can only be read, and a writable one can only be inserted into.")
+}
+
 pub(crate) fn wrong_kind(name: &QualifiedName, wanted: &str) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a {wanted}", name.name))
 }
@@ -93,13 +98,19 @@ impl Binder<'_> {
 
     /// A partition comes as a table that has only its rows.
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
+        let table = self.any_table(name)?;
+        if table.external.is_some() { Err(is_external(&table)) } else { Ok(table) }
+    }
+
+    /// It may be external.
+    pub fn any_table(&self, name: &[String]) -> Result<Arc<Table>> {
         let relation = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
         self.catalog.table_of(&relation).ok_or_else(|| wrong_kind(relation.name(), "table"))
     }
 
     /// For a statement in which PostgreSQL would take a view too.
     pub fn table_for(&self, statement: &str, name: &[String]) -> Result<Arc<Table>> {
-        self.table(name).map_err(|error| match error.state {
+        self.any_table(name).map_err(|error| match error.state {
             SqlState::WRONG_OBJECT_TYPE => SqlError::unsupported(format!("{statement} of a view")),
             _ => error,
         })
@@ -146,6 +157,9 @@ impl Binder<'_> {
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
+            Relation::Table(table) if let Some(external) = &table.external => {
+                self.read_external(table, external, alias)?
+            }
             Relation::Table(_) | Relation::Partition(_) => {
                 let table = self.catalog.table_of(relation).ok_or_else(changed_meanwhile)?;
                 let (scan, source) = self.scan(&table, alias);

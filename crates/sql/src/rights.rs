@@ -102,6 +102,14 @@ impl Binder<'_> {
         Err(SqlError::denied(message).hint("Anyone can COPY from stdin. psql's \\copy command also works for anyone."))
     }
 
+    pub fn require_may_write_files(&self) -> Result<()> {
+        if self.is_superuser() {
+            return Ok(());
+        }
+        let refusal = SqlError::denied("must be superuser to write files");
+        Err(refusal.hint("Anyone can COPY to stdout. psql's \\copy command also works for anyone."))
+    }
+
     /// Not even a superuser, or another session of the same role, sees the rows of a session's temporary tables.
     fn check_not_anothers(&self, relation: ObjectId) -> Result<()> {
         match self.catalog.get(relation).map(Relation::name) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
 use model::{SqlError, Type, Value};
-use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
+use plan::{CopyOptions, Export};
 
 use crate::Parsed;
 
@@ -16,6 +16,11 @@ pub enum Statement {
     CopyOut {
         query: Query,
         options: CopyOptions,
+    },
+    /// The coordinator writes the rows to one file.
+    CopyToFile {
+        query: Query,
+        export: Export,
     },
     /// Anything that changes only the catalog, TRUNCATE included.
     Define {
@@ -84,9 +89,10 @@ impl Statement {
     /// The plan that it runs or explains, if any.
     pub fn query(&self) -> Option<&Query> {
         match self {
-            Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => {
-                Some(query)
-            }
+            Statement::Query(query)
+            | Statement::CopyOut { query, .. }
+            | Statement::CopyToFile { query, .. }
+            | Statement::Declare { query, .. } => Some(query),
             Statement::Write(write) => Some(&write.query),
             Statement::Explain { statement, .. } => statement.query(),
             _ => None,
@@ -122,6 +128,8 @@ pub enum WriteVerb {
     Delete,
     CreateTableAs,
     CopyIn(Box<CopyIn>),
+    /// To a folder. Its table is in no catalog.
+    CopyOut,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

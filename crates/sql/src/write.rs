@@ -16,7 +16,7 @@ use crate::binder::Binder;
 use crate::column_names::{column_position, column_positions};
 use crate::partitions::written_table;
 use crate::query::Rows;
-use crate::relation::{no_such_relation, without_partitions};
+use crate::relation::{is_external, no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source};
 use crate::syntax::{ast, syntax_error};
@@ -72,6 +72,13 @@ impl Binder<'_> {
         let relation = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
         let table = self.catalog.table_of(&relation).ok_or_else(|| SqlError::unsupported("writing to a view"))?;
         let table = if *only { without_partitions(&table) } else { table };
+        if table
+            .external
+            .as_ref()
+            .is_some_and(|it| !it.is_writable || !matches!(action, ast::WriteAction::Insert { .. }))
+        {
+            return Err(is_external(&table));
+        }
         if let Some((column, field)) = assigned_field {
             let ty = table.columns[column_position(&table, column)?].ty;
             let message = format!(
@@ -216,7 +223,8 @@ impl Binder<'_> {
         }
         checks.extend(self.partition_checks(table, &values)?);
         let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
-        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
+        let export = self.export_of(table)?;
+        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
     }
 
     /// Leaves the table as the level's first source, and the other FROM items after it.

@@ -116,7 +116,7 @@ fn what_would_be_ignored_is_refused() {
         "SELECT * FROM load TABLESAMPLE system (1)",
         "WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
-        "COPY load TO '/etc/passwd'",
+        "COPY load TO PROGRAM 'true'",
     ] {
         assert_eq!(refusal(sql), Some(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");
     }

@@ -148,7 +148,7 @@ async fn nothing_outside_the_folder_is_read() {
         let error = session.error(&format!("COPY t FROM '{path}'")).await;
         assert!(error.starts_with("42501"), "{path}: {error}");
     }
-    assert!(session.error("COPY t TO 'out'").await.starts_with("0A000"));
+    assert!(session.error("COPY t TO '../out'").await.starts_with("42501"));
     assert!(session.error("COPY t FROM PROGRAM 'true'").await.starts_with("0A000"));
 
     symlink("file", folder.join("plain/latest")).unwrap();

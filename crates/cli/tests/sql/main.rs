@@ -6,6 +6,7 @@ mod clients;
 mod close;
 mod console;
 mod drivers;
+mod external;
 mod memory;
 mod narrow;
 mod outside;

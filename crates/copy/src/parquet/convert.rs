@@ -10,7 +10,9 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
-use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
+
+use super::spark;
 
 const MICROSECONDS: u8 = 6;
 
@@ -18,19 +20,22 @@ const MICROSECONDS: u8 = 6;
 pub type Fault<'a> = dyn FnMut(usize, SqlError) + 'a;
 
 /// Whether any value of the one type could be a value of the other.
-pub fn check(from: &DataType, to: Type) -> Result<()> {
+pub fn check(from: &DataType, to: Type, is_int96: bool) -> Result<()> {
     let is_text = matches!(to, Type::Text | Type::Varchar(_) | Type::Char(_));
     let is_bytes = matches!(to, Type::Bytea | Type::Uuid);
     let is_float = matches!(to, Type::Float4 | Type::Float8);
     let is_possible = match from {
         DataType::Null => true,
+        DataType::List(element) if let Type::Array(to) = to => return check(element.data_type(), to.ty(), is_int96),
+        // Nothing says whether it is an instant, as Spark means it, or what a clock showed, as Hive does.
+        DataType::FixedSizeBinary(_) if is_int96 => matches!(to, Type::Timestamp | Type::TimestampTz),
         DataType::Boolean => to == Type::Bool,
         DataType::Float32 | DataType::Float64 => to.is_exact_number() || is_float,
         DataType::Decimal128(..) => to.is_exact_number(),
         DataType::Date32 => to == Type::Date,
         DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
-        DataType::Utf8View => is_text || to == Type::Uuid,
+        DataType::Utf8View => is_text || matches!(to, Type::Uuid | Type::Interval | Type::Json),
         // Some writers do not mark their strings as such.
         DataType::BinaryView => is_text || is_bytes,
         DataType::FixedSizeBinary(_) => is_bytes,
@@ -42,6 +47,8 @@ pub fn check(from: &DataType, to: Type) -> Result<()> {
     let from = match from {
         DataType::Utf8View => "string".to_owned(),
         DataType::BinaryView => "binary".to_owned(),
+        DataType::FixedSizeBinary(_) if is_int96 => "INT96".to_owned(),
+        DataType::List(_) => "list".to_owned(),
         DataType::Timestamp(_, Some(_)) => Type::TimestampTz.to_string(),
         DataType::Timestamp(_, None) => Type::Timestamp.to_string(),
         _ => from.to_string(),
@@ -87,6 +94,10 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
         DataType::BinaryView => {
             strings(array.as_binary_view().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
         }
+        DataType::FixedSizeBinary(spark::INT96_BYTES) if matches!(to, Type::Timestamp | Type::TimestampTz) => {
+            exact(&mut spark::int96_seconds(array.as_fixed_size_binary()).map(|value| value.map(Ok)), to, fault)
+        }
+        DataType::List(_) => arrays(array.as_list(), to, context, fault)?,
         DataType::FixedSizeBinary(_) => {
             strings(array.as_fixed_size_binary().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
         }
@@ -94,11 +105,36 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
     })
 }
 
+/// The elements of these lists, which may be a slice of more.
+pub fn elements_of(lists: &ListArray) -> ArrayRef {
+    let offsets = lists.value_offsets();
+    lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize)
+}
+
+fn arrays(lists: &ListArray, to: Type, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+    let element = to.element().ok_or_else(|| SqlError::internal("only an array can hold a list"))?;
+    let first = lists.value_offsets()[0];
+    let starts: Vec<_> = lists.value_offsets().iter().map(|offset| (offset - first) as usize).collect();
+    let mut in_row = |position, error| fault(starts.partition_point(|start| *start <= position) - 1, error);
+    let elements = convert(&elements_of(lists), element, context, &mut in_row)?;
+    let array = |row: usize| {
+        let values = (starts[row]..starts[row + 1]).map(|position| Value::from_array(&elements, position));
+        match lists.is_valid(row).then(|| expr::array_value(to, &values.collect::<Vec<_>>())) {
+            Some(array) if array.heap_bytes() > expr::MAX_ARRAY_BYTES => {
+                fault(row, SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "list is too long for an array"));
+                Value::Null
+            }
+            array => array.unwrap_or(Value::Null),
+        }
+    };
+    Ok(Value::to_array(to.layout(), &(0..lists.len()).map(array).collect::<Vec<_>>()))
+}
+
 /// Finds the times that a column such as `timestamp(0)` would round.
 pub fn check_second_digits(times: &ArrayRef, ty: Type, digits: u8, fault: &mut Fault) {
     for (row, time) in times.as_primitive_opt::<Int64Type>().into_iter().flatten().enumerate() {
         let time = Numeric::new(time.unwrap_or(0).into(), MICROSECONDS);
-        if rescale(time, digits).is_none() {
+        if rescale(time, digits).is_none() && infinity(time, ty).is_none() {
             fault(row, inexact(spell(time), ty));
         }
     }
@@ -123,7 +159,11 @@ fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fa
     let units = |value: Result<Numeric>| {
         let value = value?;
         let units = rescale(value, scale).ok_or_else(|| inexact(spell(value), to))?;
-        if range.contains(&units) { Ok(units) } else { Err(out_of_range(spell(value), to)) }
+        if range.contains(&units) {
+            Ok(units)
+        } else {
+            infinity(value, to).ok_or_else(|| out_of_range(spell(value), to))
+        }
     };
     match to.layout() {
         Layout::I16 => build::<Int16Type, _>(values, fault, |value| Ok(units(value)? as i16)),
@@ -146,6 +186,18 @@ fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fa
         }),
         _ => build::<Decimal128Type, _>(values, fault, units),
     }
+}
+
+/// DuckDB writes the infinities as the greatest number and its negation, and so does an export.
+#[cold]
+fn infinity(value: Numeric, ty: Type) -> Option<i128> {
+    let greatest: i128 = match (ty, value.scale) {
+        (Type::Date, 0) => i32::MAX.into(),
+        (Type::Timestamp | Type::TimestampTz, MICROSECONDS) => i64::MAX.into(),
+        _ => return None,
+    };
+    let is_infinite = (greatest..=greatest + 1).contains(&value.mantissa.abs());
+    is_infinite.then_some(if value.mantissa > 0 { greatest } else { -greatest - 1 })
 }
 
 /// The power of ten that a type counts in, and how far.

@@ -5,12 +5,13 @@
 
 mod convert;
 mod pages;
+mod spark;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
 use arrow::datatypes::Field;
 use expr::Context;
 use memory::Account;
@@ -20,13 +21,13 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
-use parquet::basic::Type as PhysicalType;
 use plan::LoadFile;
 use plan::logical::CopyIn;
 
 use self::pages::Pages;
-use crate::folder::OpenFile;
+use crate::bucket::Access;
 use crate::piece::place;
+use crate::source::OpenFile;
 use crate::{LoadFolder, Rejection, first_null, null_in};
 
 pub struct ParquetReader {
@@ -40,8 +41,8 @@ pub struct ParquetReader {
     _footer: Pages,
     /// The file's columns that are decoded, in the file's order.
     decoded: Vec<usize>,
-    /// Each of the table's, with its position in `decoded`.
-    columns: Vec<(String, Type, usize)>,
+    /// Each of the table's.
+    columns: Vec<(String, Type, Source)>,
     /// Positions in `columns`, each with the error for a NULL there.
     not_null: Vec<(usize, SqlError)>,
     second_digits: Vec<Option<u8>>,
@@ -54,6 +55,14 @@ pub struct ParquetReader {
     rows: Range<i64>,
 }
 
+/// Where a column's values come from.
+enum Source {
+    /// A position in the file, and later in `decoded`.
+    Stored(usize),
+    /// The one value that a folder's name gives.
+    Path(ArrayRef),
+}
+
 impl ParquetReader {
     /// `turn` is this segment's position among the file's readers.
     pub fn open(
@@ -64,26 +73,46 @@ impl ParquetReader {
         context: &Context,
         memory: &Account,
     ) -> Result<Self> {
-        let file = Arc::new(folder.open(load)?);
+        let file = OpenFile::open(folder, load, Access::ByColumn, memory)?;
         let place = place(Some(&copy.table_name), Some(&file.version.name));
         let options = ArrowReaderOptions::new()
             .with_skip_arrow_metadata(true)
             .with_arrow_string_type(Some(ArrowStringType::Utf8View))
             .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
         let footer = Pages::of_footer(&file, memory);
-        let metadata =
-            decode(&footer, || ArrowReaderMetadata::load(&footer, options)).map_err(|error| error.context(&place))?;
-
-        let find = |(column, name): &(expr::Column, String)| {
-            find_column(&metadata, name, column.ty).map_err(|error| error.context(format!("{place}, column {name}")))
+        let load_footer = |options| {
+            decode(&footer, || ArrowReaderMetadata::load(&footer, options)).map_err(|error| error.context(&place))
         };
-        let sources = copy.columns.iter().map(find).collect::<Result<Vec<_>>>()?;
-        let decoded: Vec<_> = (0..metadata.schema().fields().len()).filter(|field| sources.contains(field)).collect();
-        let columns =
-            copy.columns.iter().zip(&sources).map(|((column, name), source)| {
-                (name.clone(), column.ty, decoded.partition_point(|field| field < source))
-            });
-        let columns = columns.collect();
+        let mut metadata = load_footer(options.clone())?;
+        let stored = metadata.parquet_schema().root_schema().get_fields();
+        let is_int96: Vec<_> = stored.iter().map(|field| spark::has_int96(field)).collect();
+        if is_int96.contains(&true) {
+            metadata = load_footer(options.with_parquet_schema(spark::with_int96_as_bytes(metadata.parquet_schema())))?;
+        }
+
+        let source = |name: &str, ty: Type| match find_column(&metadata, name)? {
+            Some(field) => {
+                convert::check(metadata.schema().field(field).data_type(), ty, is_int96[field])?;
+                Ok(Source::Stored(field))
+            }
+            None => spark::value_in_path(&file.version.name, name, ty, context)?.map(Source::Path).ok_or_else(|| {
+                SqlError::new(SqlState::UNDEFINED_COLUMN, format!("Parquet file has no column \"{name}\""))
+                    .hint("List the columns to load after the table's name. The others get their defaults.")
+            }),
+        };
+        let find = |(column, name): &(expr::Column, String)| match source(name, column.ty) {
+            Ok(source) => Ok((name.clone(), column.ty, source)),
+            Err(error) => Err(error.context(format!("{place}, column {name}"))),
+        };
+        let mut columns = copy.columns.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let is_read =
+            |field: &usize| columns.iter().any(|(.., source)| matches!(source, Source::Stored(it) if it == field));
+        let decoded: Vec<_> = (0..metadata.schema().fields().len()).filter(is_read).collect();
+        for (.., source) in &mut columns {
+            if let Source::Stored(field) = source {
+                *field = decoded.partition_point(|other| other < field);
+            }
+        }
         let not_null = copy.not_null.iter().map(|&i| (i, null_in(&copy.columns[i].1, &copy.table_name))).collect();
 
         let numbered = metadata
@@ -114,10 +143,15 @@ impl ParquetReader {
 
     /// Rows with a value that does not fit its column go to `reject`, and are left out.
     pub fn next_batch(&mut self, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Option<Batch>> {
-        let Some(stored) = self.next_stored().map_err(|error| error.context(&self.place))? else { return Ok(None) };
+        self.decode()?;
+        let Some(stored) = self.take_waiting() else { return Ok(None) };
         for (column, error) in &self.not_null {
-            let (name, _, position) = &self.columns[*column];
-            if let Some(row) = first_null(stored.column(*position)) {
+            let (name, _, source) = &self.columns[*column];
+            let values = match source {
+                Source::Stored(position) => stored.column(*position),
+                Source::Path(value) => value,
+            };
+            if let Some(row) = first_null(values) {
                 return Err(error.clone().context(format!(
                     "{}, row {}, column {name}",
                     self.place,
@@ -127,9 +161,14 @@ impl ParquetReader {
         }
         let mut arrays = Vec::new();
         let mut faults = BTreeMap::new();
-        for ((name, ty, position), second_digits) in self.columns.iter().zip(&self.second_digits) {
+        for ((name, ty, source), second_digits) in self.columns.iter().zip(&self.second_digits) {
             let mut fault = |row, error| _ = faults.entry(row).or_insert((name.as_str(), error));
-            let array = convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?;
+            let array = match source {
+                Source::Stored(position) => convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?,
+                Source::Path(value) => {
+                    arrow::compute::take(value, &UInt32Array::from(vec![0; stored.num_rows()]), None)?
+                }
+            };
             if let Some(digits) = *second_digits {
                 convert::check_second_digits(&array, *ty, digits, &mut fault);
             }
@@ -148,18 +187,27 @@ impl ParquetReader {
         Ok(Some(batch))
     }
 
-    fn next_stored(&mut self) -> Result<Option<RecordBatch>> {
+    fn take_waiting(&mut self) -> Option<RecordBatch> {
+        let waiting = self.waiting.take()?;
+        let bytes = |rows| waiting.columns().iter().map(|column| string_bytes(&column.slice(0, rows))).sum::<usize>();
+        let mut rows = waiting.num_rows();
+        while rows > 1 && bytes(rows) > BATCH_BYTES {
+            rows /= 2;
+        }
+        self.waiting = Some(waiting.slice(rows, waiting.num_rows() - rows));
+        Some(waiting.slice(0, rows))
+    }
+
+    /// Reads all that the next batch needs from the file, and returns whether there is one.
+    pub fn decode(&mut self) -> Result<bool> {
+        self.fill_waiting().map_err(|error| error.context(&self.place)).map(|()| self.waiting.is_some())
+    }
+
+    fn fill_waiting(&mut self) -> Result<()> {
         loop {
-            if let Some(waiting) = self.waiting.take().filter(|waiting| waiting.num_rows() > 0) {
-                let mut rows = waiting.num_rows();
-                while rows > 1
-                    && waiting.columns().iter().map(|column| string_bytes(&column.slice(0, rows))).sum::<usize>()
-                        > BATCH_BYTES
-                {
-                    rows /= 2;
-                }
-                self.waiting = Some(waiting.slice(rows, waiting.num_rows() - rows));
-                return Ok(Some(waiting.slice(0, rows)));
+            self.waiting.take_if(|waiting| waiting.num_rows() == 0);
+            if self.waiting.is_some() {
+                return Ok(());
             }
             if let Some((decoder, pages)) = &mut self.group {
                 self.waiting = decode(pages, || decoder.next().transpose())?;
@@ -171,7 +219,7 @@ impl ParquetReader {
             } else if let Some((group, rows)) = self.groups.next() {
                 (self.group, self.rows) = (Some(self.begin_group(group)?), rows);
             } else {
-                return self.file.check_unchanged().map(|()| None);
+                return self.file.check_unchanged();
             }
         }
     }
@@ -179,7 +227,7 @@ impl ParquetReader {
     fn begin_group(&self, position: usize) -> Result<(ParquetRecordBatchReader, Pages)> {
         let group = self.metadata.metadata().row_group(position);
         let pages = Pages::of_chunks(&self.file, group.columns(), &self.memory);
-        let row_bytes = (group.total_byte_size() / group.num_rows().max(1)).max(8 * self.decoded.len() as i64);
+        let row_bytes = (group.total_byte_size() / group.num_rows().max(1)).max(8 * self.columns.len().max(1) as i64);
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), self.metadata.clone())
             .with_projection(ProjectionMask::roots(self.metadata.parquet_schema(), self.decoded.iter().copied()))
             .with_row_groups(vec![position])
@@ -197,36 +245,24 @@ fn decode<T, E: ToString>(pages: &Pages, step: impl FnOnce() -> Result<T, E>) ->
 }
 
 /// The position of the file's column of this name, or else of the only one whose name differs just in case.
-fn find_column(metadata: &ArrowReaderMetadata, name: &str, ty: Type) -> Result<usize> {
+fn find_column(metadata: &ArrowReaderMetadata, name: &str) -> Result<Option<usize>> {
     let fields = metadata.schema().fields();
     let matching = |is_match: &dyn Fn(&Field) -> bool| (0..fields.len()).filter(|&i| is_match(&fields[i])).collect();
     let mut found: Vec<_> = matching(&|field| field.name() == name);
     if found.is_empty() {
         found = matching(&|field| field.name().eq_ignore_ascii_case(name));
     }
-    let position = match found[..] {
-        [position] => position,
-        [] => {
-            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("Parquet file has no column \"{name}\""))
-                .hint("List the columns to load after the table's name. The others get their defaults."));
-        }
-        _ => {
-            return Err(SqlError::new(
-                SqlState::AMBIGUOUS_COLUMN,
-                format!("Parquet file has several columns \"{name}\""),
-            ));
-        }
-    };
-    // The decoder would silently wrap those beyond 2262, or else drop nanoseconds.
-    let stored = &metadata.parquet_schema().root_schema().get_fields()[position];
-    if stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96 {
-        return Err(SqlError::unsupported("Parquet's deprecated INT96 timestamp")
-            .hint("In Spark, set spark.sql.parquet.outputTimestampType to TIMESTAMP_MICROS."));
+    if found.len() > 1 {
+        return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("Parquet file has several columns \"{name}\"")));
     }
-    convert::check(fields[position].data_type(), ty).map(|()| position)
+    Ok(found.pop())
 }
 
 fn string_bytes(array: &ArrayRef) -> usize {
+    if let Some(lists) = array.as_list_opt::<i32>() {
+        let elements = convert::elements_of(lists);
+        return size_of::<i64>() * elements.len() + string_bytes(&elements);
+    }
     let text = array.as_string_view_opt().map(|text| text.total_buffer_bytes_used());
     text.or_else(|| array.as_binary_view_opt().map(|bytes| bytes.total_buffer_bytes_used())).unwrap_or(0)
 }

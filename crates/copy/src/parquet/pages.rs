@@ -3,7 +3,7 @@
 //! A row group may be far larger than a segment's memory, but the decoder holds only a page or two of each column, and
 //! its dictionary. How large pages are is the writer's choice, so each is accounted for just before it is read.
 
-use std::io::{self, BufReader, Read};
+use std::io::BufReader;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
-use crate::folder::OpenFile;
+use crate::source::{Onwards, OpenFile};
 
 /// About how much larger the footer is when it is decoded.
 const FOOTER_GROWTH: f64 = 6.0;
@@ -97,7 +97,7 @@ impl ChunkReader for Pages {
     type T = BufReader<Onwards>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(BufReader::new(Onwards { file: self.0.file.clone(), position: start }))
+        Ok(BufReader::new(self.0.file.onwards(start)))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
@@ -105,20 +105,5 @@ impl ChunkReader for Pages {
             *self.0.failure.lock() = Some(error.clone());
             ParquetError::External(Box::new(error))
         })
-    }
-}
-
-/// The rest of a file, from which the decoder takes a page's header.
-pub struct Onwards {
-    file: Arc<OpenFile>,
-    position: u64,
-}
-
-impl Read for Onwards {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.file.version.bytes.saturating_sub(self.position).min(buffer.len() as u64);
-        self.file.read_at(self.position, &mut buffer[..length as usize]).map_err(io::Error::other)?;
-        self.position += length;
-        Ok(length as usize)
     }
 }

@@ -1,5 +1,6 @@
 //! The operators that bring a COPY's rows into a plan. The formats themselves are the `copy` crate's.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use copy::{FileSplitter, LoadFolder, ParquetReader, Parser, Piece};
@@ -9,21 +10,32 @@ use plan::logical::CopyIn;
 use plan::physical::Node;
 use plan::{CopyOptions, LoadFile};
 
+use crate::operator::Setup;
 use crate::operators::rejects::Rejects;
 use crate::operators::rowwise::usual_batches;
+use crate::operators::waiting::Waiter;
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
 
-pub fn split_files(local: &SiteContext, files: &[LoadFile], options: &CopyOptions) -> Result<Rows> {
-    let ((folder, files), options) = (share_of(local, files)?, options.clone());
+pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options: &CopyOptions) -> Result<Rows> {
+    let (folder, files) = share_of(local, files)?;
+    let memory = local.meter(node).memory.clone();
+    let shared = Arc::new((folder, options.clone(), memory.clone()));
     let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, _) in files {
-            let mut splitter = FileSplitter::open(&folder, &file, &options)?;
-            while let Some(piece) = splitter.next_piece()? {
-                bytes_read.fetch_add(Piece::unpack(&piece, 0).bytes.len() as u64, Relaxed);
+            let waiter = Waiter::for_path(&file.version.name, &memory);
+            // A compressed file has more text than bytes.
+            let mut uncounted = file.version.bytes;
+            let shared = shared.clone();
+            let mut splitter = waiter.run(move || FileSplitter::open(&shared.0, &file, &shared.1, &shared.2)).await?;
+            while let (rest, Some(piece)) = waiter.run_on(splitter, FileSplitter::next_piece).await? {
+                let bytes = uncounted.min(Piece::unpack(&piece, 0).bytes.len() as u64);
+                uncounted -= bytes;
+                bytes_read.fetch_add(bytes, Relaxed);
                 output.emit(piece).await;
+                splitter = rest;
             }
             output.still_working().await;
         }
@@ -53,20 +65,29 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
 }
 
 pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
-    let ((folder, files), outputs, copy) = (share_of(local, files)?, outputs(node, copy)?, copy.clone());
-    let setup = local.setup(node, 1);
-    let mut rejects = Rejects::new(local, node, &copy)?;
+    let (folder, files) = share_of(local, files)?;
+    let outputs = outputs(node, copy)?;
+    let Setup { context, memory, .. } = local.setup(node, 1);
+    let shared = Arc::new((folder, copy.clone(), context, memory.clone()));
+    let mut rejects = Rejects::new(local, node, copy)?;
     let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, turn) in files {
-            let mut reader = ParquetReader::open(&folder, &file, turn, &copy, &setup.context, &setup.memory)?;
-            while let Some(batch) = reader.next_batch(&mut |row| match &mut rejects {
-                Some(rejects) => rejects.add(row),
-                None => Err(row.error),
-            })? {
+            let waiter = Waiter::for_path(&file.version.name, &memory);
+            let bytes = file.version.bytes / file.readers.len() as u64;
+            let shared = shared.clone();
+            let open = move || ParquetReader::open(&shared.0, &file, turn, &shared.1, &shared.2, &shared.3);
+            let mut reader = waiter.run(open).await?;
+            while let (rest, true) = waiter.run_on(reader, ParquetReader::decode).await? {
+                reader = rest;
+                let batch = reader.next_batch(&mut |row| match &mut rejects {
+                    Some(rejects) => rejects.add(row),
+                    None => Err(row.error),
+                })?;
+                let Some(batch) = batch else { break };
                 output.emit(batch.project(&outputs)).await;
             }
-            bytes_read.fetch_add(file.version.bytes / file.readers.len() as u64, Relaxed);
+            bytes_read.fetch_add(bytes, Relaxed);
             output.still_working().await;
         }
         rejects.map_or(Ok(()), Rejects::finish)

@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 mod by_parts;
+pub mod export;
 pub(crate) mod fetch;
 pub(crate) mod join;
 pub(crate) mod limit;
@@ -16,5 +17,6 @@ pub(crate) mod series;
 pub mod sort;
 pub(crate) mod table_writer;
 mod update;
+mod waiting;
 pub mod window;
 pub(crate) mod write;

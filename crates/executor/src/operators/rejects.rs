@@ -13,6 +13,7 @@ use plan::physical::Node;
 use plan::{RejectLimit, RejectLog};
 
 use crate::operators::write::{Appender, Target};
+use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
 
 /// An error may quote a value of any length.
@@ -22,7 +23,9 @@ const RAW_BYTES: usize = 64 << 10;
 
 pub struct Rejects {
     limit: RejectLimit,
-    count: Arc<AtomicU64>,
+    meter: Arc<Meter>,
+    /// Of all the job's nodes.
+    total: Arc<AtomicU64>,
     log: Option<Appender>,
     table: String,
     began: i64,
@@ -38,7 +41,8 @@ impl Rejects {
         };
         Ok(Some(Self {
             limit: policy.limit,
-            count: local.rejected.clone(),
+            meter: local.meter(node),
+            total: local.rejected.clone(),
             log: policy.log.as_ref().map(open).transpose()?,
             table: copy.table_name.clone(),
             began: local.context.statement_start,
@@ -47,7 +51,8 @@ impl Rejects {
 
     pub fn add(&mut self, Rejection { file, line, column, raw, error }: Rejection) -> Result<()> {
         let message = &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES)];
-        self.limit.check(self.count.fetch_add(1, Relaxed) + 1, None).map_err(|reached| {
+        self.total.fetch_add(1, Relaxed);
+        self.limit.check(self.meter.rejected.fetch_add(1, Relaxed) + 1, None).map_err(|reached| {
             reached.detail(format!("Last error was: {message}")).context(error.context.clone().unwrap_or_default())
         })?;
         let Some(log) = &mut self.log else { return Ok(()) };

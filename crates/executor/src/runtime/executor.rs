@@ -111,6 +111,8 @@ impl Executor {
             wrote: Arc::default(),
             rejected: Arc::default(),
             file_bytes: Arc::default(),
+            exported: Arc::default(),
+            query,
         };
         let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
@@ -138,6 +140,7 @@ impl Executor {
         }
         let load = run.load_counters(&plan, &metrics);
         let wrote = run.local.wrote.load(Relaxed);
-        Ok(JobReport { load, metrics, wrote, fired, observations, ..JobReport::default() })
+        let exported = std::mem::take(&mut *run.local.exported.lock());
+        Ok(JobReport { load, metrics, wrote, exported, fired, observations, ..JobReport::default() })
     }
 }

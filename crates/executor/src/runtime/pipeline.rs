@@ -16,7 +16,7 @@ use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::operators::join::ProbeInput;
 use crate::operators::rowwise;
-use crate::operators::{aggregate, fetch, join, limit, load, motion, partition_top_n, series, write};
+use crate::operators::{aggregate, export, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
 use crate::runtime::reencode::Reencoding;
@@ -66,7 +66,7 @@ impl Run {
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
             Operator::ClientData => self.open_client_data(),
-            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(&self.local, files, options)?]),
+            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(&self.local, node, files, options)?]),
             Operator::ParseCopy(copy) => {
                 input(0)?.into_iter().map(|pieces| load::parse(&self.local, node, copy, pieces)).collect()
             }
@@ -170,6 +170,10 @@ impl Run {
             }
             Operator::Delete { table, row_id } => {
                 write::delete(node, write::Target::new(&self.local)?, table, *row_id, &setup, input(0)?)
+            }
+            Operator::Insert { table, values, .. } if let Some(files) = &table.export => {
+                let values: Vec<_> = values.iter().map(|(_, column)| *column).collect();
+                export::export(&self.local, node, files, &values, input(0)?)
             }
             Operator::Insert { .. } => write::insert(node, write::Target::new(&self.local)?, &setup, input(0)?),
         }

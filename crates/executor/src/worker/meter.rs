@@ -43,6 +43,8 @@ pub struct Meter {
     pub keys: KeySample,
     /// Whether a capped broadcast has redistributed any row from this site.
     pub has_passed_cap: AtomicBool,
+    /// The rows of files that it has left out.
+    pub rejected: AtomicU64,
     sleep: Arc<Sleep>,
     streams_opened: AtomicU64,
     streams_ended: AtomicU64,
@@ -56,6 +58,7 @@ impl Meter {
             memory: query.metered(),
             keys: KeySample::default(),
             has_passed_cap: AtomicBool::new(false),
+            rejected: AtomicU64::new(0),
             sleep,
             streams_opened: AtomicU64::new(0),
             streams_ended: AtomicU64::new(0),
@@ -166,6 +169,7 @@ impl Meter {
             busy_nanos: self.busy_nanos.load(Relaxed),
             peak_memory_bytes: self.memory.peak_bytes() as u64,
             spilled_bytes: self.memory.spilled_bytes(),
+            rejected: self.rejected.load(Relaxed),
         }
     }
 }

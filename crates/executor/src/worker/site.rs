@@ -19,6 +19,7 @@ use crate::worker::meter::Meter;
 use crate::worker::scheduler::Spawner;
 
 pub struct SiteContext {
+    pub query: model::QueryId,
     pub here: Site,
     pub grid: Grid,
     pub context: Arc<expr::Context>,
@@ -45,6 +46,8 @@ pub struct SiteContext {
     pub rejected: Arc<AtomicU64>,
     /// How many bytes a load has read from files.
     pub file_bytes: Arc<AtomicU64>,
+    /// The drafts that an export has finished.
+    pub exported: Arc<Mutex<Vec<String>>>,
 }
 
 impl SiteContext {

@@ -1,4 +1,5 @@
-//! Reads dates, times and timestamps in the spellings that PostgreSQL accepts with `DateStyle` at `ISO, MDY`.
+//! Reads dates, times and timestamps in the spellings that PostgreSQL accepts with `DateStyle` at `ISO, MDY`
+//! or `ISO, DMY`.
 //!
 //! Tokens are read from left to right. What a bare number means depends on which fields are known by then, and no
 //! field may be given twice. Ranges are checked last, when it is known whether the year is BC.
@@ -20,6 +21,7 @@ const OTHER_KEYWORDS: &str =
 pub struct Now<'a> {
     pub zone: &'a Zone,
     pub instant: i64,
+    pub is_day_first: bool,
 }
 
 impl Now<'_> {
@@ -31,7 +33,7 @@ impl Now<'_> {
 /// Reads a value of one of the four types.
 pub fn parse(text: &str, ty: Type, now: Now) -> Result<i64> {
     let lower = text.to_ascii_lowercase();
-    let fields = Fields { is_time_only: ty == Type::Time, ..Fields::default() };
+    let fields = Fields { is_time_only: ty == Type::Time, is_day_first: now.is_day_first, ..Fields::default() };
     match tokens(&lower).and_then(|tokens| fields.read(&tokens, now)?.value(ty, now)) {
         Ok(value) => Ok(value),
         Err(Flaw::Syntax) => {
@@ -82,6 +84,7 @@ enum Special {
 #[derive(Default)]
 struct Fields {
     is_time_only: bool,
+    is_day_first: bool,
     year: Option<i64>,
     month: Option<i64>,
     day: Option<i64>,
@@ -273,7 +276,7 @@ impl Fields {
         if is_year {
             self.is_year_short = !is_long;
             set(&mut self.year, value)
-        } else if self.month.is_none() {
+        } else if self.month.is_none() && !(self.is_day_first && self.year.or(self.day).is_none()) {
             set(&mut self.month, value)
         } else {
             set(&mut self.day, value)

@@ -64,6 +64,7 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
         _ if matches!(to.element(), Some(Type::Reg(_))) => {
             return Err(SqlError::unsupported(format_args!("a cast to {to}")));
         }
+        Expr::Literal(ref value, _) if depends_on_date_order(value, from, to) => expr,
         Expr::Literal(ref value, _) if !depends_on_session(value, from, to) => {
             let converted = cast::convert(Cell::of(value, from), from, to, explicit, &Clock::default());
             match converted.and_then(|cell| cell.into_value(to)) {
@@ -95,6 +96,18 @@ pub fn key_of(expr: Expr) -> Expr {
         Type::Char(None) => coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text"),
         _ => Expr::Call { name: "array_key".to_owned(), args: vec![expr], ty: Type::Bytea },
     }
+}
+
+/// Whether it is a text such as `01/02/2024`, which `DateStyle` decides how to read.
+fn depends_on_date_order(value: &Value, from: Type, to: Type) -> bool {
+    let read = |is_day_first| {
+        let clock = Clock { is_day_first, ..Clock::default() };
+        cast::convert(Cell::of(value, from), from, to, true, &clock).and_then(|cell| cell.into_value(to)).ok()
+    };
+    matches!(to.element().unwrap_or(to), Type::Date | Type::Timestamp | Type::TimestampTz)
+        && from.element().unwrap_or(from).layout() == model::Layout::Text
+        && !matches!(value, Value::Text(text) if text.bytes().take_while(u8::is_ascii_digit).count() > 2)
+        && read(false) != read(true)
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {

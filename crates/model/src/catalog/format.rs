@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::external::{External, ExternalRejects};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
 use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
@@ -73,7 +74,17 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
+        #[since(V2)] 141 => external: Option<External>,
     }
+
+    struct External {
+        0 => locations: Vec<String>,
+        1 => is_writable: bool,
+        2 => options: Vec<(String, Vec<String>)>,
+        3 => rejects: Option<ExternalRejects>,
+    }
+
+    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool }
 
     struct Index { 0 => id: ObjectId, 1 => name: String, 2 => columns: Vec<ColumnNumber>, 3 => is_clustered: bool }
 

@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod definition;
+mod external;
 mod format;
 mod named_partitions;
 mod numbering;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use external::{External, ExternalRejects};
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
@@ -56,6 +58,7 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    pub external: Option<External>,
 }
 
 impl Table {

@@ -42,6 +42,7 @@ fn table_ref_with(table: &Table, partitioning: Partitioning) -> TableRef {
         segments: table.segments,
         is_replicated: table.distribution == Distribution::Replicated,
         indexed: table.indexed_columns(),
+        export: None,
     }
 }
 
@@ -262,15 +263,17 @@ impl Planner<'_> {
     /// Whoever has the data only cuts it into pieces, and all the segments parse them. Parquet comes ready cut.
     pub(super) fn copy_in(&mut self, mut copy: CopyIn) -> Choices {
         let outputs = copy.columns.iter().map(|(column, _)| *column).collect_vec();
+        // An external table may be joined, and then it matters that it is small.
+        let least_rows = if matches!(copy.origin, CopyOrigin::External { .. }) { 1.0 } else { COPY_ROWS };
         let (source, sites, rows) = match &mut copy.origin {
             // Its size is unknown and it cannot be run again, so every segment must be ready for full buffers.
             CopyOrigin::Client => {
                 (Operator::ClientData, Sites::Coordinator, COPY_ROWS.max(COPY_ROWS_A_SEGMENT * self.cluster.segments))
             }
-            CopyOrigin::Files { files, is_parquet, .. } => {
+            CopyOrigin::Files { files, is_parquet, .. } | CopyOrigin::External { files, is_parquet, .. } => {
                 let files = std::mem::take(files);
                 let bytes: f64 = files.iter().map(|file| file.version.bytes as f64).sum();
-                let rows = (bytes / (outputs.len() as f64 * FILE_VALUE_BYTES)).max(COPY_ROWS);
+                let rows = (bytes / (outputs.len().max(1) as f64 * FILE_VALUE_BYTES)).max(least_rows);
                 match is_parquet {
                     true => (Operator::ReadParquet { files, copy: copy.clone() }, Sites::Spread, rows),
                     false => (Operator::SplitFiles { files, options: copy.options.clone() }, Sites::Spread, rows),

@@ -207,11 +207,11 @@ impl<'a> Planner<'a> {
                 self.recursive(cte, columns, (*seed.0, seed.1), (*step.0, step.1), distinct)?
             }
             Logical::Delete { input, table, segment_id, row_id } => self.delete(*input, &table, segment_id, row_id)?,
-            Logical::Insert { input, table, values, checks, replaces: Some(old) } => {
+            Logical::Insert { input, table, values, checks, replaces: Some(old), .. } => {
                 self.update(*input, &table, &values, &checks, &old)?
             }
-            Logical::Insert { input, table, values, checks, replaces: None } => {
-                self.insert(*input, &table, &values, checks)?
+            Logical::Insert { input, table, values, checks, replaces: None, export } => {
+                self.insert(*input, &table, &values, checks, export)?
             }
             Logical::Join { .. } | Logical::GroupingSets { .. } => unreachable!("dealt with above, or lowered"),
         })

@@ -12,8 +12,9 @@ use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table};
 use model::{Result, Rule, SqlError, Type, Value};
+use plan::Export;
 use plan::logical::{Check, Logical, OldRows};
-use plan::physical::{HotKeys, Operator, Replaces};
+use plan::physical::{HotKeys, Operator, Replaces, TableRef};
 
 use super::Planner;
 use super::leaves::table_ref;
@@ -29,6 +30,7 @@ impl Planner<'_> {
         table: &Table,
         values: &[Column],
         checks: Vec<Check>,
+        export: Option<Box<Export>>,
     ) -> Result<Choices> {
         let Choices { profile, paths } = self.plan(input)?;
         let width = profile.width_of(ids(values));
@@ -52,7 +54,7 @@ impl Planner<'_> {
             let rows = path.rows;
             let cost = cost::write(self.volume(&path, width));
             let insert = Operator::Insert {
-                table: table_ref(table),
+                table: TableRef { export: export.clone(), ..table_ref(table) },
                 values: values.clone(),
                 checks: checks.clone(),
                 replaces: None,

@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 
 use model::{Rule, Rules};
-use plan::logical::{CteId, JoinKind, Logical};
+use plan::CopyOrigin;
+use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 
 use super::outer_joins::{equated_columns, is_unique};
 use super::writes;
@@ -106,6 +107,14 @@ impl Pruner<'_> {
             Logical::GroupingSets { keys, aggregates, .. } => {
                 aggregates.retain(|(column, _)| wanted.contains(&column.id));
                 wanted = keys.iter().map(|(_, grouped)| grouped.id).collect();
+            }
+            // Under a reject limit, which rows are left out must not depend on the columns that are used.
+            Logical::CopyIn(
+                copy @ CopyIn { origin: CopyOrigin::External { is_parquet: true, .. }, rejects: None, .. },
+            ) => {
+                let kept: Vec<bool> = copy.columns.iter().map(|(column, _)| wanted.contains(&column.id)).collect();
+                retain_positions(&mut copy.second_digits, &kept);
+                retain_positions(&mut copy.columns, &kept);
             }
             Logical::CopyIn(_)
             | Logical::Series { .. }

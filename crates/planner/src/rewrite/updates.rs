@@ -8,7 +8,7 @@ use plan::logical::{Logical, OldRows, ScanColumn};
 /// Takes a plan as the binder made it, in which an UPDATE is an insert over a projection over a delete.
 pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
     root.visit_mut(&mut |node| {
-        let Logical::Insert { input, table, values, checks, replaces } = node else { return };
+        let Logical::Insert { input, table, values, checks, replaces, .. } = node else { return };
         let Logical::Project { input, .. } = &**input else { return };
         let Logical::Delete { input, table: deleted_from, segment_id, row_id } = &**input else { return };
         let scanned = scanned_with(input, *row_id);

@@ -501,6 +501,7 @@ mod tests {
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
+            external: None,
         }))
     }
 

@@ -224,6 +224,7 @@ impl Session {
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
             Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
+            Statement::Write(sql::Write { verb: sql::WriteVerb::CopyOut, .. }) => return Ok(false),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
             Statement::Reorganize(reorganize) => reorganize.tag,

@@ -10,6 +10,7 @@
 mod commit;
 mod environment;
 mod execute;
+mod external;
 mod file_log;
 mod reorganize;
 mod statements;
@@ -184,6 +185,7 @@ impl Session {
         let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
         expr::Context {
             time_zone: self.settings.text("timezone").to_owned(),
+            is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
             transaction_start,
             statement_start: now,
             ..expr::Context::default()

@@ -49,7 +49,7 @@ pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
         WriteVerb::Update => "UPDATE",
         WriteVerb::Delete => "DELETE",
         WriteVerb::CreateTableAs => "SELECT",
-        WriteVerb::CopyIn(_) => "COPY",
+        WriteVerb::CopyIn(_) | WriteVerb::CopyOut => "COPY",
     }
 }
 
@@ -122,10 +122,14 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         match statement {
-            Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream()?, Tag::Counted("SELECT"))),
+            Statement::Query(query) => Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT"))),
             Statement::CopyOut { query, options } => {
                 self.handle().activity().begin_copy(CopyKind::ToClient, None);
-                Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
+                Ok(Outcome::CopyOut(self.start_query(query, view).await?, options))
+            }
+            Statement::CopyToFile { query, export } => {
+                let rows = Box::pin(self.export_to_file(query, export, view)).await?;
+                Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
             }
             Statement::Write(write @ Write { verb: WriteVerb::CopyIn(_), .. }) => {
                 let rows = self.load(write, view, Input::Whole, client).await?;
@@ -189,17 +193,19 @@ impl Session {
         let Write { verb, table, changes, query, returning } = write;
         self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
-        let mut finished = dispatch.run(&Delivery::Keep, None).await?;
+        let fields = fields(&dispatch.query);
+        let mut finished = match dispatch.query.root.export().cloned() {
+            Some(export) => Box::pin(self.export_from_segments(dispatch, export)).await?,
+            None => self.run_query(dispatch, &Delivery::Keep).await?,
+        };
         let tag = Tag::Counted(verb_name(&verb));
         let (outcome, count) = if returning {
             let count = finished.spool.rows_pushed();
-            (Outcome::Rows(finished.take_rows(fields(&dispatch.query)), tag), count)
+            (Outcome::Rows(finished.take_rows(fields), tag), count)
         } else {
             let count = finished.take_row_count().await?;
             (Outcome::Done(tag.spell(count)), count)
         };
-        // The view shares the transaction's work, which would otherwise be copied in order to change it.
-        drop(dispatch);
         let mut written = Written::default();
         written.add(&finished, count);
         self.open_transaction().record_write(&written, table.storages().collect(), count);
@@ -241,7 +247,7 @@ impl Session {
     }
 
     /// Only here is it known how many rows all the segments together left out of a load.
-    fn settle_rejects(&mut self, policy: &RejectPolicy, load: &Written) -> Result<()> {
+    pub(super) fn settle_rejects(&mut self, policy: &RejectPolicy, load: &Written) -> Result<()> {
         let rejected = load.rejected;
         policy.limit.check(rejected, Some(load.rows)).map_err(|reached| reached.detail(load.reject_summary()))?;
         if rejected > 0 {
@@ -270,7 +276,10 @@ impl Session {
                 let (planned, _memory) = dispatch.plan(dispatch.options).await?;
                 return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
             }
-            Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
+            Statement::Query(query) => {
+                let dispatch = self.dispatch(query, view);
+                self.run_query(dispatch, &Delivery::Discard).await?
+            }
             Statement::Write(write) => self.write(write, view).await?.1,
             _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
         };
@@ -286,13 +295,12 @@ impl Session {
         if self.cursors.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
-        let dispatch = self.dispatch(query, view);
         let rows = if hold {
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
-            Rows::finished(fields(&dispatch.query), dispatch.run(&Delivery::Keep, None).await?.spool)
+            self.keep_rows(query, view).await?
         } else {
             self.require_block("DECLARE CURSOR")?;
-            dispatch.stream()?
+            self.start_query(query, view).await?
         };
         let _memory = self.memory.require(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended());

@@ -39,6 +39,7 @@ impl Binder<'_> {
             Relation::Table(table) => {
                 let mut table = Table::clone(table);
                 actions.iter().try_for_each(|action| self.alter_table(&mut table, action))?;
+                self.check_external(&table)?;
                 Relation::Table(Arc::new(table))
             }
             Relation::Partition(partition) if kind == ObjectKind::View => {

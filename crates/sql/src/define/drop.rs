@@ -92,6 +92,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
+        let own_log = |id: &ObjectId| self.catalog.root_table(*id)?.external.as_ref()?.own_log();
+        pending.extend(pending.iter().filter_map(own_log).collect::<Vec<_>>());
         let named: HashSet<_> = pending.iter().copied().collect();
         // A partition goes with whatever it is in.
         let goes_with_another = |id: ObjectId| {

@@ -6,6 +6,7 @@
 mod alter;
 mod comment;
 mod drop;
+mod external;
 mod grants;
 mod index;
 mod ownership;

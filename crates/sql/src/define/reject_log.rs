@@ -3,6 +3,8 @@
 //! It is an ordinary table, so it commits with the load, is mirrored, and can be queried, emptied and dropped. The
 //! segments append to it without a plan, so it must be one that takes any row on any segment.
 
+use std::sync::Arc;
+
 use model::catalog::{Distribution, Privileges, Table};
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::RejectLog;
@@ -12,9 +14,18 @@ use crate::binder::Binder;
 use crate::syntax::TableElement;
 
 impl Binder<'_> {
-    /// Finds the table, or creates it. Unless it is named, it lies beside `loaded`, with `_errors` after its name.
     pub fn reject_log(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<RejectLog> {
-        let default = [loaded.name.schema.clone(), format!("{}_errors", loaded.name.name)];
+        let log = self.log_table(loaded, named)?;
+        self.as_reject_log(&log)
+    }
+
+    pub fn usual_log_name(loaded: &Table) -> Vec<String> {
+        vec![loaded.name.schema.clone(), format!("{}_errors", loaded.name.name)]
+    }
+
+    /// Finds the table, or creates it. Unless it is named, it lies beside `loaded`, with `_errors` after its name.
+    pub(super) fn log_table(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<Arc<Table>> {
+        let default = Self::usual_log_name(loaded);
         let name = named.unwrap_or(&default);
         let log = if self.find_relation(name)?.is_some() {
             let log = self.table(name)?;
@@ -31,6 +42,10 @@ impl Binder<'_> {
             let log = Table { segments: self.environment.segments(), ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
+        self.as_reject_log(&log).map(|_| log)
+    }
+
+    pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = !log.checks.is_empty() || log.columns.iter().any(|column| column.not_null);
         let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();

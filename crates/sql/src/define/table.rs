@@ -7,7 +7,7 @@ use model::catalog::{
     Bounds, CheckConstraint, Definition, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
     Relation, Table, TableColumn,
 };
-use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
@@ -121,19 +121,25 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
-        let mut table = Table {
-            id: self.fresh_object(),
+    pub(super) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
+        Table {
+            id,
             name,
-            partitioning: Partitioning::single(StorageId(self.environment.fresh_id())),
+            partitioning: Partitioning::single(storage),
             columns: Vec::new(),
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
-            segments: self.environment.new_table_segments(),
+            segments: 1,
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
-        };
+            external: None,
+        }
+    }
+
+    pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
+        let mut table = Self::empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
+        table.segments = self.environment.new_table_segments();
         let mut checks = Vec::new();
         for element in elements {
             match element {
@@ -263,7 +269,10 @@ impl Binder<'_> {
     /// partition takes the rest.
     fn partition_for_tests(&self, table: &mut Table) {
         let ranges = self.environment.new_table_partitions() - 1;
-        let key = table.columns.first().filter(|column| ranges > 0 && matches!(column.ty, Type::Int4 | Type::Int8));
+        let key = table
+            .columns
+            .first()
+            .filter(|column| ranges > 0 && table.external.is_none() && matches!(column.ty, Type::Int4 | Type::Int8));
         let Some(key) = key else { return };
         let bound = |power| vec![RangeBound::Value(Value::Int(4i128.pow(power)))];
         table.partitioning.key = vec![key.number];

@@ -101,6 +101,9 @@ impl Binder<'_> {
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
         let args = self.in_clause(Clause::From, |binder| binder.scalars(args))?;
+        if name == "gp_read_error_log" && !with_ordinality {
+            return self.read_error_log(&args);
+        }
         let (plan, columns, ordinality) = if returns_set(name) {
             let sets = self.sets(name, args)?;
             let columns = sets.iter().map(Set::column).collect();

@@ -7,5 +7,6 @@ use crate::partition_command::PartitionBy;
 pub(super) struct Extensions {
     pub distribution: Option<DistributedBy>,
     pub partition_by: Option<PartitionBy>,
+    pub fills_missing_fields: bool,
     pub rejects: Option<RejectClause>,
 }

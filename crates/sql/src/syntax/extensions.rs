@@ -49,13 +49,11 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     (Kind::AlterTable, Place::Top, "set distributed", refuse),
     (Kind::AlterTable, Place::Top, "set with (", refuse),
     (Kind::AlterTable, Place::Top, "expand table", refuse),
+    (Kind::Copy, Place::Top, "fill missing fields", fill_missing_fields),
     (Kind::Copy, Place::Top, "log errors", reject_clause),
     (Kind::Copy, Place::Top, "segment reject", reject_clause),
     (Kind::Role, Place::Top, "resource queue", refuse),
     (Kind::Role, Place::Top, "resource group", refuse),
-    (Kind::Definition, Place::Noun, "external", refuse),
-    (Kind::Definition, Place::Noun, "readable external", refuse),
-    (Kind::Definition, Place::Noun, "writable external", refuse),
     (Kind::Definition, Place::Noun, "resource", refuse),
 ];
 
@@ -139,8 +137,19 @@ fn storage_options(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
     reader.storage_options().map(drop)
 }
 
+fn fill_missing_fields(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
+    extensions.fills_missing_fields = true;
+    reader.expect("fill missing fields")
+}
+
 fn reject_clause(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
+    extensions.rejects = Some(reject_limit(reader)?);
+    reader.expect_end()
+}
+
+pub(super) fn reject_limit(reader: &mut Reader) -> Result<RejectClause> {
     let logs = reader.eat("log errors");
+    let is_persistent = logs && reader.eat("persistently");
     let into = if logs && reader.eat("into") { Some(reader.name()?) } else { None };
     reader.expect("segment reject limit")?;
     let count = reader.next()?;
@@ -152,6 +161,5 @@ fn reject_clause(reader: &mut Reader, extensions: &mut Extensions) -> Result<()>
         (Ok(rows @ 2..), false) => RejectLimit::Rows(rows),
         _ => return Err(syntax_error("invalid (ROWS) reject limit. Should be 2 or larger")),
     };
-    extensions.rejects = Some(RejectClause { logs, into, limit });
-    reader.expect_end()
+    Ok(RejectClause { logs, is_persistent, into, limit })
 }

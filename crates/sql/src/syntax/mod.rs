@@ -8,6 +8,7 @@
 
 mod extension_clauses;
 mod extensions;
+mod external_clauses;
 mod long_lists;
 mod lower;
 mod partition_clauses;
@@ -46,7 +47,10 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
     (error.state == SqlState::SYNTAX_ERROR && !error.message.ends_with(" at end of input")).then_some(error)
 }
 
-fn parse_statement(text: Text) -> Result<Command> {
+fn parse_statement(mut text: Text) -> Result<Command> {
+    if let Some(external) = external_clauses::take_from(&mut text)? {
+        return parse_with_grammar(text).map(|command| external.around(command));
+    }
     match partition_clauses::alter_table(&text) {
         Some(Ok(command)) => Ok(command),
         // A column may be called `partition`.
@@ -78,6 +82,15 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
     let query = parse_query(&format!("SELECT ({sql}\n)"))?;
     let ast::Body::Select(mut select) = query.body else { return Err(syntax_error("an expression was expected")) };
     select.outputs.pop().map(|output| output.expr).ok_or_else(|| syntax_error("an expression was expected"))
+}
+
+/// Parses the name of a relation that was given as a string.
+pub(crate) fn parse_name(text: &str) -> Result<Name> {
+    let invalid = || syntax_error(format!("invalid name syntax: \"{text}\""));
+    if !text::is_balanced(&grammar::scan(text)?.1) {
+        return Err(invalid());
+    }
+    if let ast::Expr::Column(name) = parse_expr(text)? { Ok(name) } else { Err(invalid()) }
 }
 
 /// Parses the name of a type that was given as a string.

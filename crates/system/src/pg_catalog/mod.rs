@@ -6,6 +6,7 @@ mod absent;
 mod comments;
 mod database;
 mod definitions;
+mod external;
 mod indexes;
 mod names;
 mod object_names;
@@ -29,6 +30,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     indexes::MODULE,
     object_names::MODULE,
     partitions::MODULE,
+    external::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,

@@ -49,8 +49,8 @@ impl Lowering<'_> {
         // An empty path looks like no path in the tree.
         let direction = self.text.find(0, if copy.is_from { "from" } else { "to" }).ok_or_else(malformed)?;
         let is_client = ["stdin", "stdout"].iter().any(|word| self.text.has_words(direction + 1, word));
-        if copy.is_program || !is_client && !copy.is_from {
-            return Ok(Command::CopyOnServer);
+        if copy.is_program {
+            return Ok(Command::CopyWithProgram);
         }
         refuse(copy.where_clause.is_some(), "COPY ... WHERE")?;
         let rejects = self.extensions.rejects.take();
@@ -63,11 +63,12 @@ impl Lowering<'_> {
             None => CopyRows::OutOfQuery(Box::new(self.query_within("COPY", required(&copy.query)?)?)),
         };
         let path = (!is_client).then(|| copy.filename.clone());
-        let (logs, options): (Vec<_>, _) =
+        let (logs, mut options): (Vec<_>, Vec<_>) =
             option_values(&copy.options)?.into_iter().partition(|(name, _)| name == "file_log");
+        options.extend(self.extensions.fills_missing_fields.then(|| ("fill_missing_fields".into(), OptionValue::None)));
         let file_log = match &logs[..] {
             [] => None,
-            [(_, OptionValue::One(log))] if path.is_some() => Some(log.clone()),
+            [(_, OptionValue::One(log))] if path.is_some() && copy.is_from => Some(log.clone()),
             _ => return Err(syntax_error("FILE_LOG takes the name of one table, and is only for loading files")),
         };
         Ok(Command::Copy(Copy { rows, path, options, rejects, file_log }))

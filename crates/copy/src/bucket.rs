@@ -1,0 +1,283 @@
+//! Objects in S3 and its like. The endpoint, region and credentials come from the process's `AWS_` variables.
+//!
+//! Every function here blocks until the store has answered, so it must be called on a thread that may block.
+//!
+//! Invariant: every byte that is read belongs to the version of the object that was listed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use memory::{Account, Reservation};
+use model::{Result, SqlError, SqlState};
+use object_store::aws::AmazonS3Builder;
+use object_store::path::Path;
+use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
+use plan::FileVersion;
+use tokio::runtime::Handle;
+
+use crate::folder::{Listed, MAX_FILES, changed, glob_of, is_hidden, too_many_files};
+
+/// S3 takes no part below 5 MiB but the last, and no more than 10,000 parts.
+pub(crate) const PART_BYTES: usize = 8 << 20;
+const RETRY_FOR: Duration = Duration::from_secs(20);
+const REQUESTS_AT_ONCE: usize = 16;
+
+/// A client keeps its connections and its credentials.
+static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+
+/// A key in a bucket: an object's, or the start of several.
+#[derive(Clone)]
+pub(crate) struct Key {
+    store: Arc<dyn ObjectStore>,
+    bucket: String,
+    path: Path,
+}
+
+impl Key {
+    pub fn new(bucket: &str, key: &str) -> Result<Self> {
+        let path = Path::parse(key).map_err(|error| {
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid key in bucket \"{bucket}\": {error}"))
+        })?;
+        let store = memory::charge_to_process(|| client(bucket))?;
+        Ok(Self { store, bucket: bucket.to_owned(), path })
+    }
+
+    pub fn join(&self, name: &str) -> Result<Self> {
+        Self::new(&self.bucket, &format!("{}/{name}", self.path))
+    }
+
+    /// How many steps it has.
+    pub fn depth(&self) -> usize {
+        self.path.parts().count()
+    }
+
+    fn url(&self) -> String {
+        format!("s3://{}/{}", self.bucket, self.path)
+    }
+
+    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        Handle::current().block_on(request).map_err(|error| failure(&self.url(), error))
+    }
+
+    fn find(&self) -> Result<Option<ObjectMeta>> {
+        self.wait(async {
+            match self.store.head(&self.path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        })
+    }
+
+    /// Up to `most` of the objects beneath this key, of those that are wanted.
+    pub fn beneath(&self, most: usize, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<ObjectMeta>> {
+        let wanted = |object: &ObjectMeta| std::future::ready(is_wanted(object.location.as_ref()));
+        self.wait(self.store.list(Some(&self.path)).try_filter(wanted).take(most).try_collect())
+    }
+
+    pub fn put(&self, bytes: Vec<u8>) -> Result<()> {
+        self.wait(self.store.put(&self.path, bytes.into())).map(drop)
+    }
+
+    pub fn copy_all(pairs: &[(Key, Key)]) -> Result<()> {
+        let Some((first, _)) = pairs.first() else { return Ok(()) };
+        let copies = futures::stream::iter(pairs).map(|(from, to)| from.store.copy(&from.path, &to.path));
+        first.wait(copies.buffer_unordered(REQUESTS_AT_ONCE).try_collect())
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        self.wait(self.store.delete(&self.path))
+    }
+
+    pub fn remove_all_beneath(&self) -> Result<()> {
+        let paths = self.store.list(Some(&self.path)).map_ok(|object| object.location).boxed();
+        self.wait(self.store.delete_stream(paths).map_ok(drop).try_collect())
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
+fn client(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+    let mut clients = CLIENTS.lock();
+    if !clients.contains_key(bucket) {
+        // It fails only if there is one already.
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).build();
+        clients.insert(bucket.to_owned(), Arc::new(store.map_err(|error| failure(bucket, error))?));
+    }
+    Ok(clients[bucket].clone())
+}
+
+fn failure(name: &str, error: object_store::Error) -> SqlError {
+    use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+    let state = match error {
+        Precondition { .. } => return changed(name),
+        NotFound { .. } => SqlState::UNDEFINED_FILE,
+        PermissionDenied { .. } | Unauthenticated { .. } => SqlState::INSUFFICIENT_PRIVILEGE,
+        _ => SqlState::IO_ERROR,
+    };
+    SqlError::new(state, format!("could not access \"{name}\"")).detail(error.to_string())
+}
+
+/// The objects that a key names or a glob matches, and all those beneath the folders that it does.
+pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
+    let steps: Vec<_> = pattern.split('/').filter(|step| !step.is_empty()).collect();
+    let plain = steps.iter().take_while(|step| !step.contains(['*', '?', '['])).count();
+    let globs = steps[plain..].iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
+    let start = Key::new(bucket, &steps[..plain].join("/"))?;
+    let is_wanted = |key: &str| {
+        let mut parts = key.split('/').skip(plain);
+        let matches = |glob: &glob::Pattern| {
+            parts.next().is_some_and(|part| glob.matches(part) && (is_hidden(glob.as_str()) || !is_hidden(part)))
+        };
+        globs.iter().all(matches) && !parts.any(is_hidden)
+    };
+    let may_be_one = globs.is_empty() && plain > 0 && !pattern.ends_with('/');
+    let objects = match may_be_one.then(|| start.find()).transpose()?.flatten() {
+        Some(only) => vec![only],
+        None => start.beneath(MAX_FILES + 1, is_wanted)?,
+    };
+    if objects.len() > MAX_FILES {
+        return Err(too_many_files());
+    }
+    let listed = |object: ObjectMeta| {
+        let name = format!("s3://{bucket}/{}", object.location);
+        // A listing may give milliseconds, where asking for one object gives none.
+        let modified = std::time::UNIX_EPOCH + Duration::from_secs(object.last_modified.timestamp().max(0) as u64);
+        Listed { version: FileVersion { name, bytes: object.size, modified, tag: object.e_tag }, inode: 0 }
+    };
+    Ok(objects.into_iter().map(listed).collect())
+}
+
+/// Reads an object in windows, since each request costs as much as a megabyte or so.
+pub(crate) struct ObjectReader {
+    key: Key,
+    version: FileVersion,
+    window_bytes: usize,
+    most_windows: usize,
+    /// Each with its position, the least recently used first.
+    windows: Mutex<(VecDeque<(u64, Bytes)>, Reservation)>,
+}
+
+impl ObjectReader {
+    pub fn new(key: Key, version: &FileVersion, access: Access, memory: &Account) -> Self {
+        let (window_bytes, most_windows) = match access {
+            Access::InOrder => (4 << 20, 1),
+            Access::ByColumn => (1 << 20, 12),
+        };
+        let windows = Mutex::new((VecDeque::new(), memory.reservation()));
+        Self { key, version: version.clone(), window_bytes, most_windows, windows }
+    }
+
+    pub fn read_at(&self, mut position: u64, mut buffer: &mut [u8]) -> Result<()> {
+        let (windows, held) = &mut *self.windows.lock();
+        while !buffer.is_empty() {
+            let has_it = |(start, bytes): &(u64, Bytes)| (*start..start + bytes.len() as u64).contains(&position);
+            let (start, bytes) = match windows.iter().position(has_it).and_then(|found| windows.remove(found)) {
+                Some(window) => window,
+                None => {
+                    if windows.len() == self.most_windows {
+                        windows.pop_front();
+                    }
+                    let length = self.version.bytes.saturating_sub(position).min(self.window_bytes as u64);
+                    held.require(windows.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() + length as usize)?;
+                    (position, self.fetch(position..position + length)?)
+                }
+            };
+            let ahead = &bytes[(position - start) as usize..];
+            let (filled, rest) = buffer.split_at_mut(ahead.len().min(buffer.len()));
+            filled.copy_from_slice(&ahead[..filled.len()]);
+            position += filled.len() as u64;
+            buffer = rest;
+            windows.push_back((start, bytes));
+        }
+        Ok(())
+    }
+
+    fn fetch(&self, range: Range<u64>) -> Result<Bytes> {
+        let Key { store, path, .. } = &self.key;
+        let wanted = range.end - range.start;
+        let options =
+            GetOptions { if_match: self.version.tag.clone(), range: Some(range.into()), ..Default::default() };
+        let (found, bytes) = self.key.wait(async {
+            let reply = store.get_opts(path, options).await?;
+            Ok((reply.meta.clone(), reply.bytes().await?))
+        })?;
+        // Not every store heeds the condition.
+        let bare = |tag: &Option<String>| tag.as_ref().map(|tag| tag.trim_matches('"').to_owned());
+        let is_other = bare(&found.e_tag).zip(bare(&self.version.tag)).is_some_and(|(now, then)| now != then);
+        if is_other || found.size != self.version.bytes || bytes.is_empty() || bytes.len() as u64 != wanted {
+            return Err(changed(&self.version.name));
+        }
+        Ok(bytes)
+    }
+}
+
+/// How a file will be read.
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    InOrder,
+    ByColumn,
+}
+
+/// Writes an object, which does not exist until it is finished.
+pub(crate) struct ObjectWriter {
+    key: Key,
+    part: Vec<u8>,
+    upload: Option<Box<dyn MultipartUpload>>,
+}
+
+impl ObjectWriter {
+    pub fn new(key: Key) -> Self {
+        Self { key, part: Vec::new(), upload: None }
+    }
+
+    fn send_part(&mut self) -> Result<()> {
+        let upload = match &mut self.upload {
+            Some(upload) => upload,
+            None => self.upload.insert(self.key.wait(self.key.store.put_multipart(&self.key.path))?),
+        };
+        self.key.wait(upload.put_part(std::mem::take(&mut self.part).into()))
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        if self.upload.is_some() && !self.part.is_empty() {
+            self.send_part()?;
+        }
+        match &mut self.upload {
+            Some(upload) => self.key.wait(upload.complete()).map(|_| self.upload = None),
+            None => self.key.put(std::mem::take(&mut self.part)),
+        }
+    }
+}
+
+impl Write for ObjectWriter {
+    /// Some stores want all parts but the last to be of one size.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.part.len() == PART_BYTES {
+            self.send_part().map_err(io::Error::other)?;
+        }
+        let taken = bytes.len().min(PART_BYTES - self.part.len());
+        self.part.reserve_exact(PART_BYTES - self.part.len());
+        self.part.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for ObjectWriter {
+    /// The store would keep the parts, unseen, and charge for them.
+    fn drop(&mut self) {
+        if let (Some(mut upload), Ok(runtime)) = (self.upload.take(), Handle::try_current()) {
+            memory::charge_to_process(|| runtime.spawn(async move { upload.abort().await }));
+        }
+    }
+}

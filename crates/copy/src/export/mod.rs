@@ -1,0 +1,117 @@
+//! Writes a statement's rows to files.
+//!
+//! Writers put their files in a folder of drafts, whose name hides it from loads, from Spark and from globs. Once all
+//! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it.
+//!
+//! Invariant: a failed attempt's files are never published, since no one reports them.
+
+mod file;
+mod place;
+mod to_parquet;
+
+use expr::Context;
+use memory::Account;
+use model::{Batch, Result, SqlError, SqlState};
+use plan::Export;
+
+use self::file::FileWriter;
+use self::place::Place;
+use crate::LoadFolder;
+
+/// A file ends once it is this large, so that many can read the export at once.
+const FILE_BYTES: u64 = 256 << 20;
+/// What Hadoop's tools wait for.
+const SUCCESS: &str = "_SUCCESS";
+
+/// One writer's share of an export. If that goes to a bucket, every method blocks.
+pub struct Exporter {
+    export: Export,
+    folder: LoadFolder,
+    /// No other writer has it, in any attempt.
+    name: String,
+    context: Context,
+    memory: Account,
+    file: Option<FileWriter>,
+    drafts: Vec<String>,
+}
+
+impl Exporter {
+    pub fn new(export: &Export, folder: &LoadFolder, name: String, context: &Context, memory: &Account) -> Self {
+        Self {
+            export: export.clone(),
+            folder: folder.clone(),
+            name,
+            context: context.clone(),
+            memory: memory.clone(),
+            file: None,
+            drafts: Vec::new(),
+        }
+    }
+
+    pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        let is_one_file = self.export.file_name.is_some();
+        let file = self.open()?;
+        file.write(batch)?;
+        if file.bytes() >= FILE_BYTES && !is_one_file { self.close() } else { Ok(()) }
+    }
+
+    /// Returns the names of its drafts.
+    pub fn finish(&mut self) -> Result<Vec<String>> {
+        self.close().map(|()| std::mem::take(&mut self.drafts))
+    }
+
+    /// Like [`Self::finish`], but writes a file even if there are no rows.
+    pub fn finish_with_a_file(&mut self) -> Result<Vec<String>> {
+        if self.drafts.is_empty() {
+            self.open()?;
+        }
+        self.finish()
+    }
+
+    fn open(&mut self) -> Result<&mut FileWriter> {
+        if self.file.is_none() {
+            let name = format!("{}-{}", self.name, self.drafts.len());
+            let sink = drafts_of(&self.export, &self.folder)?.create(&name)?;
+            self.file = Some(FileWriter::new(sink, &self.export, &self.context, &self.memory)?);
+            self.drafts.push(name);
+        }
+        Ok(self.file.as_mut().expect("it was just opened"))
+    }
+
+    fn close(&mut self) -> Result<()> {
+        self.file.take().map_or(Ok(()), FileWriter::finish)
+    }
+}
+
+fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
+    Place::find(folder, &export.folder)?.join(&format!("_writing-{}", export.token))
+}
+
+/// Makes the folder of drafts. This and the next two are for the coordinator, and they block.
+pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
+    if export.needs_empty_folder && Place::find(folder, &export.folder)?.has_files()? {
+        return Err(SqlError::new(SqlState::DUPLICATE_FILE, format!("folder \"{}\" is not empty", export.folder))
+            .hint("Name a new folder. A writable external table adds files to one that has some."));
+    }
+    drafts_of(export, folder)?.make()
+}
+
+pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
+    let destination = Place::find(folder, &export.folder)?;
+    let name = |(position, draft): (usize, &String)| {
+        let numbered = || format!("part-{}-{position:05}{}", export.token, export.extension());
+        (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
+    };
+    let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
+    let published = destination
+        .take_from(&drafts_of(export, folder)?, &names)
+        .and_then(|()| if export.needs_empty_folder { destination.create(SUCCESS)?.finish() } else { Ok(()) });
+    if published.is_err() && export.file_name.is_none() {
+        names.iter().for_each(|(_, name)| _ = destination.remove(name));
+    }
+    published
+}
+
+pub fn remove_drafts(export: &Export, folder: &LoadFolder) -> Result<()> {
+    drafts_of(export, folder)?.remove_all()
+}

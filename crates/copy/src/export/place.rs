@@ -1,0 +1,142 @@
+//! A folder that an export writes to, in the load folder or in a bucket.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use model::{Result, SqlError, SqlState};
+use plan::bucket_and_key;
+
+use crate::LoadFolder;
+use crate::bucket::{Key, ObjectWriter, PART_BYTES};
+use crate::folder::is_hidden;
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub enum Place {
+    Local(PathBuf),
+    Remote(Key),
+}
+
+/// A file that is being written.
+pub enum Sink {
+    Local(BufWriter<File>),
+    Remote(ObjectWriter),
+}
+
+impl Place {
+    pub fn find(folder: &LoadFolder, path: &str) -> Result<Self> {
+        match bucket_and_key(path) {
+            Some((bucket, key)) => Key::new(bucket, key).map(Place::Remote),
+            None => folder.make_directory(path).map(Place::Local),
+        }
+    }
+
+    pub fn join(&self, name: &str) -> Result<Self> {
+        match self {
+            Place::Local(path) => Ok(Place::Local(path.join(name))),
+            Place::Remote(key) => key.join(name).map(Place::Remote),
+        }
+    }
+
+    pub fn make(&self) -> Result<()> {
+        match self {
+            Place::Local(path) => fs::create_dir(path).map_err(|error| unwritable(path, error)),
+            Place::Remote(_) => Ok(()),
+        }
+    }
+
+    /// Whether a load of the folder would find anything.
+    pub fn has_files(&self) -> Result<bool> {
+        match self {
+            Place::Local(path) => {
+                let entries = fs::read_dir(path).map_err(|error| unwritable(path, error))?;
+                Ok(entries.flatten().any(|entry| !is_hidden(&entry.file_name().to_string_lossy())))
+            }
+            Place::Remote(key) => {
+                let is_seen = |name: &str| !name.split('/').skip(key.depth()).any(is_hidden);
+                Ok(!key.beneath(1, is_seen)?.is_empty())
+            }
+        }
+    }
+
+    pub fn create(&self, name: &str) -> Result<Sink> {
+        Ok(match self.join(name)? {
+            Place::Local(path) => {
+                // It may be a link, which must not be followed.
+                let _ = fs::remove_file(&path);
+                let file = File::create_new(&path).map_err(|error| unwritable(&path, error))?;
+                Sink::Local(BufWriter::with_capacity(BUFFER_BYTES, file))
+            }
+            Place::Remote(key) => Sink::Remote(ObjectWriter::new(key)),
+        })
+    }
+
+    /// Brings files here from another folder, each under a new name.
+    pub fn take_from(&self, other: &Place, names: &[(String, String)]) -> Result<()> {
+        match (other, self) {
+            (Place::Local(from), Place::Local(to)) => {
+                for (old, new) in names {
+                    fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
+                }
+                File::open(to).and_then(|folder| folder.sync_all()).map_err(|error| unwritable(to, error))
+            }
+            (Place::Remote(from), Place::Remote(to)) => {
+                let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));
+                Key::copy_all(&names.iter().map(pair).collect::<Result<Vec<_>>>()?)
+            }
+            _ => Err(SqlError::internal("drafts must lie beside their files")),
+        }
+    }
+
+    pub fn remove(&self, name: &str) -> Result<()> {
+        match self.join(name)? {
+            Place::Local(path) => fs::remove_file(&path).map_err(|error| unwritable(&path, error)),
+            Place::Remote(key) => key.remove(),
+        }
+    }
+
+    pub fn remove_all(&self) -> Result<()> {
+        match self {
+            Place::Local(path) => fs::remove_dir_all(path).map_err(|error| unwritable(path, error)),
+            Place::Remote(key) => key.remove_all_beneath(),
+        }
+    }
+}
+
+impl Sink {
+    pub fn buffer_bytes(&self) -> usize {
+        if matches!(self, Sink::Local(_)) { BUFFER_BYTES } else { PART_BYTES }
+    }
+
+    /// The file is durable once this returns.
+    pub fn finish(self) -> Result<()> {
+        match self {
+            Sink::Local(mut file) => file.flush().and_then(|()| file.get_ref().sync_all()).map_err(write_failure),
+            Sink::Remote(object) => object.finish(),
+        }
+    }
+}
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Sink::Local(file) => file.write(bytes),
+            Sink::Remote(object) => object.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Whatever went wrong out there says nothing of the cluster's own disks.
+pub fn write_failure(error: io::Error) -> SqlError {
+    let other = |error| SqlError::new(SqlState::IO_ERROR, format!("could not write an exported file: {error}"));
+    error.downcast::<SqlError>().unwrap_or_else(other)
+}
+
+fn unwritable(path: &Path, error: io::Error) -> SqlError {
+    SqlError::new(SqlState::IO_ERROR, format!("could not write \"{}\": {error}", path.display()))
+}

@@ -1,0 +1,72 @@
+//! What Spark and Hive write that other programs do not: INT96 timestamps, and columns that are folders' names.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, FixedSizeBinaryArray};
+use expr::{Context, Format, ValueReader};
+use model::{Numeric, Result, Type};
+use parquet::basic::Type as PhysicalType;
+use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
+
+pub const INT96_BYTES: i32 = 12;
+const JULIAN_DAY_OF_1970: i128 = 2_440_588;
+const NANOSECONDS_A_DAY: i128 = 86_400_000_000_000;
+const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
+
+pub fn has_int96(stored: &StoredType) -> bool {
+    match stored {
+        StoredType::PrimitiveType { physical_type, .. } => *physical_type == PhysicalType::INT96,
+        StoredType::GroupType { fields, .. } => fields.iter().any(|field| has_int96(field)),
+    }
+}
+
+/// The schema with each INT96 as its twelve bytes. The decoder would wrap those beyond 2262, or else drop nanoseconds.
+pub fn with_int96_as_bytes(schema: &SchemaDescriptor) -> Arc<SchemaDescriptor> {
+    fn change(stored: &TypePtr) -> TypePtr {
+        let mut changed = StoredType::clone(stored);
+        match &mut changed {
+            StoredType::GroupType { fields, .. } => fields.iter_mut().for_each(|field| *field = change(field)),
+            StoredType::PrimitiveType { physical_type: physical @ PhysicalType::INT96, type_length, .. } => {
+                *physical = PhysicalType::FIXED_LEN_BYTE_ARRAY;
+                *type_length = INT96_BYTES;
+            }
+            StoredType::PrimitiveType { .. } => {}
+        }
+        Arc::new(changed)
+    }
+    Arc::new(SchemaDescriptor::new(change(&schema.root_schema_ptr())))
+}
+
+/// Each timestamp, in seconds since 1970.
+pub fn int96_seconds(array: &FixedSizeBinaryArray) -> impl Iterator<Item = Option<Numeric>> {
+    array.iter().map(|bytes| {
+        let (nanoseconds, day) = bytes?.split_first_chunk()?;
+        let days = i128::from(i32::from_le_bytes(*day.first_chunk()?)) - JULIAN_DAY_OF_1970;
+        Some(Numeric::new(days * NANOSECONDS_A_DAY + i128::from(i64::from_le_bytes(*nanoseconds)), 9))
+    })
+}
+
+/// One value, if the file lies in a folder such as `day=2024-01-31` for this column.
+pub fn value_in_path(path: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
+    let mut folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+    let found = folders.find(|(name, _)| unescape(name).eq_ignore_ascii_case(column.as_bytes()));
+    let Some((_, value)) = found else { return Ok(None) };
+    let mut reader = ValueReader::new(ty, Format::Text, context)?;
+    reader.push((value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value)).as_deref())?;
+    Ok(Some(reader.finish()))
+}
+
+fn unescape(text: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut rest = text.as_bytes();
+    while let [first, after @ ..] = rest {
+        let digit = |position: usize| char::from(*after.get(position)?).to_digit(16);
+        let (byte, length) = match (first, digit(0), digit(1)) {
+            (b'%', Some(high), Some(low)) => ((high << 4 | low) as u8, 3),
+            _ => (*first, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+    bytes
+}

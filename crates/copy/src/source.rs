@@ -1,0 +1,98 @@
+//! An open file, in the load folder or in a bucket, and its bytes as they were before any compression.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use memory::Account;
+use model::{Result, SqlError};
+use plan::{FileVersion, LoadFile, bucket_and_key};
+
+use crate::bucket::{Access, Key, ObjectReader};
+use crate::folder::{LoadFolder, changed, unreadable, version_of};
+
+const GZIP: &[u8] = b"\x1f\x8b";
+const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
+/// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
+const LARGEST_ZSTD_WINDOW_LOG: u32 = 25;
+const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+
+pub(crate) struct OpenFile {
+    content: Content,
+    pub version: FileVersion,
+}
+
+enum Content {
+    Local(File),
+    Remote(ObjectReader),
+}
+
+impl OpenFile {
+    pub fn open(folder: &LoadFolder, load: &LoadFile, access: Access, memory: &Account) -> Result<Arc<Self>> {
+        let version = load.version.clone();
+        let content = match bucket_and_key(&version.name) {
+            Some((bucket, key)) => Content::Remote(ObjectReader::new(Key::new(bucket, key)?, &version, access, memory)),
+            None => Content::Local(folder.open(load)?),
+        };
+        let file = Self { content, version };
+        file.check_unchanged().map(|()| Arc::new(file))
+    }
+
+    pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
+        match &self.content {
+            Content::Local(file) => file
+                .read_exact_at(buffer, position)
+                .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error)))),
+            Content::Remote(object) => object.read_at(position, buffer),
+        }
+    }
+
+    /// An object is checked by each read of it.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let Content::Local(file) = &self.content else { return Ok(()) };
+        let name = &self.version.name;
+        if version_of(name.clone(), &file.metadata()?)? == self.version { Ok(()) } else { Err(changed(name)) }
+    }
+
+    pub fn onwards(self: &Arc<Self>, position: u64) -> Onwards {
+        Onwards { file: self.clone(), position }
+    }
+
+    /// Compression is told by the first bytes, which no text has.
+    pub fn uncompressed(self: &Arc<Self>) -> io::Result<Box<dyn Read + Send>> {
+        let mut stored = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, self.onwards(0));
+        Ok(match stored.fill_buf()? {
+            start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
+            start if start.starts_with(ZSTD) => {
+                let mut decoder = zstd::Decoder::with_buffer(stored)?;
+                decoder.window_log_max(LARGEST_ZSTD_WINDOW_LOG)?;
+                Box::new(decoder)
+            }
+            _ => Box::new(stored),
+        })
+    }
+
+    /// The cause of an error in reading what [`Self::uncompressed`] gave.
+    pub fn explain(&self, error: io::Error) -> SqlError {
+        error.downcast::<SqlError>().unwrap_or_else(|error| {
+            let damaged = crate::bad_format(format!("could not decompress file: {error}"));
+            self.check_unchanged().err().unwrap_or(damaged)
+        })
+    }
+}
+
+/// The rest of a file.
+pub struct Onwards {
+    file: Arc<OpenFile>,
+    position: u64,
+}
+
+impl Read for Onwards {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.version.bytes.saturating_sub(self.position).min(buffer.len() as u64);
+        self.file.read_at(self.position, &mut buffer[..length as usize]).map_err(io::Error::other)?;
+        self.position += length;
+        Ok(length as usize)
+    }
+}

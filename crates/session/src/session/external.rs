@@ -1,0 +1,142 @@
+//! What a session does for a statement that leaves out an external table's bad rows, or that exports.
+//!
+//! Invariant: files appear only once every row has been written, and the drafts are removed however the statement ends.
+
+use std::sync::Arc;
+
+use copy::{Exporter, LoadFolder};
+use dispatch::{Delivery, Dispatch, Finished, ReadView, Rows, fields};
+use model::{HostId, Result, SqlError, SqlState};
+use parking_lot::Mutex;
+use plan::logical::Query;
+use plan::physical::Operator;
+use plan::{Export, bucket_and_key};
+
+use super::Session;
+use crate::written::Written;
+
+impl Session {
+    /// Starts a query. One that may leave rows out is run to its end first, since only then is it known if it may.
+    pub(super) async fn start_query(&mut self, query: Query, view: ReadView) -> Result<Rows> {
+        let may_reject = query.root.loads().iter().any(|load| load.rejects.is_some());
+        if may_reject { Box::pin(self.keep_rows(query, view)).await } else { self.dispatch(query, view).stream() }
+    }
+
+    pub(super) async fn keep_rows(&mut self, query: Query, view: ReadView) -> Result<Rows> {
+        let dispatch = self.dispatch(query, view);
+        let fields = fields(&dispatch.query);
+        Ok(self.run_query(dispatch, &Delivery::Keep).await?.take_rows(fields))
+    }
+
+    /// Runs a query to its end. Of what it wrote, only the logs of the external tables that it read are recorded.
+    pub(super) async fn run_query(&mut self, dispatch: Dispatch, delivery: &Delivery<'_>) -> Result<Finished> {
+        let finished = dispatch.run(delivery, None).await?;
+        // The view shares the transaction's work, which would otherwise be copied in order to change it.
+        drop(dispatch);
+        self.settle_external_rejects(&finished)?;
+        Ok(finished)
+    }
+
+    /// Holds the rows that all the segments left out of each external table against its limit.
+    pub(super) fn settle_external_rejects(&mut self, finished: &Finished) -> Result<()> {
+        let mut limited = Vec::new();
+        finished.planned.plan.root.visit(&mut |node| {
+            if let Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } = &node.operator {
+                limited.extend(copy.rejects.clone().map(|policy| (node.id, policy)));
+            }
+        });
+        for (node, policy) in limited {
+            let mut read = Written::default();
+            read.add(finished, 0);
+            let reported = finished.reports.iter().flat_map(|(_, report)| &report.metrics);
+            let metrics = reported.filter(|metrics| metrics.node == node);
+            read.rows = metrics.clone().map(|metrics| metrics.rows).sum();
+            read.rejected = metrics.map(|metrics| metrics.rejected).sum();
+            self.settle_rejects(&policy, &read)?;
+        }
+        Ok(())
+    }
+
+    /// Runs a statement in which every segment writes files of its own.
+    pub(super) async fn export_from_segments(&mut self, dispatch: Dispatch, export: Export) -> Result<Finished> {
+        let drafts = Drafts::begin(export, &dispatch.view).await?;
+        let without_rows = drafts.exporter(&dispatch.context, &self.memory);
+        let finished = self.run_query(dispatch, &Delivery::Keep).await?;
+        let mut names: Vec<_> = finished.reports.iter().flat_map(|(_, report)| report.exported.clone()).collect();
+        if names.is_empty() {
+            // Whoever reads the folder learns the columns from it.
+            names = blocking(move || without_rows.lock().finish_with_a_file()).await?;
+        }
+        drafts.publish(names).await.map(|()| finished)
+    }
+
+    /// Writes a query's rows to one file, in their order. Returns how many they were.
+    pub(super) async fn export_to_file(&mut self, query: Query, export: Export, view: ReadView) -> Result<u64> {
+        let drafts = Drafts::begin(export, &view).await?;
+        let exporter = drafts.exporter(&self.context_at(&view), &self.memory);
+        let mut rows = self.start_query(query, view).await?;
+        let mut count = 0;
+        while let Some(batch) = rows.next(model::batch::BATCH_ROWS).await? {
+            count += batch.rows() as u64;
+            let exporter = exporter.clone();
+            blocking(move || exporter.lock().write(&batch)).await?;
+        }
+        let names = blocking(move || exporter.lock().finish_with_a_file()).await?;
+        drafts.publish(names).await.map(|()| count)
+    }
+}
+
+/// An export's folder of drafts, which is removed when this is dropped.
+struct Drafts {
+    export: Export,
+    folder: LoadFolder,
+    is_removed: bool,
+}
+
+impl Drafts {
+    async fn begin(export: Export, view: &ReadView) -> Result<Self> {
+        let config = view.leader.config();
+        match bucket_and_key(&export.folder) {
+            Some((bucket, _)) => config.check_bucket(bucket)?,
+            None if config.load_folder.is_some() => {}
+            None => {
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to write files")
+                    .detail("The cluster's configuration names no load_folder that all hosts share.")
+                    .hint("COPY TO STDOUT and psql's \\copy work for anyone."));
+            }
+        }
+        // Every host sees the same there.
+        let folder = LoadFolder { host: HostId(0), path: config.load_folder.clone() };
+        blocking(move || copy::begin_export(&export, &folder).map(|()| Self { export, folder, is_removed: false }))
+            .await
+    }
+
+    fn exporter(&self, context: &expr::Context, memory: &memory::Account) -> Arc<Mutex<Exporter>> {
+        Arc::new(Mutex::new(Exporter::new(&self.export, &self.folder, "coordinator".to_owned(), context, memory)))
+    }
+
+    async fn publish(mut self, names: Vec<String>) -> Result<()> {
+        blocking(move || {
+            copy::publish_export(&self.export, &self.folder, &names)?;
+            self.is_removed = copy::remove_drafts(&self.export, &self.folder).is_ok();
+            drop(self);
+            Ok(())
+        })
+        .await
+    }
+}
+
+impl Drop for Drafts {
+    fn drop(&mut self) {
+        if !self.is_removed {
+            let export = self.export.clone();
+            let folder = self.folder.clone();
+            tokio::task::spawn_blocking(move || copy::remove_drafts(&export, &folder));
+        }
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.map_err(|error| SqlError::internal(format!("the export failed: {error}")))?
+}

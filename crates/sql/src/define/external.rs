@@ -1,0 +1,139 @@
+//! CREATE, ALTER and DROP EXTERNAL TABLE. In the catalog it is a table whose own storage stays empty.
+
+use std::sync::Arc;
+
+use expr::Expr;
+use model::catalog::{Distribution, External, ExternalRejects, QualifiedName, Relation, Table, TableColumn};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
+use plan::logical::Logical;
+use plan::{Location, RejectLimit};
+
+use crate::binder::Binder;
+use crate::query::Rows;
+use crate::refusal::refuse;
+use crate::scope::Clause;
+use crate::syntax::{
+    Command, CreateTable, DistributedBy, ExternalCommand, ExternalDefinition, RejectClause, TableContent, ast,
+    syntax_error,
+};
+use crate::{Statement, Write, WriteVerb};
+
+impl Binder<'_> {
+    pub fn external_command(&mut self, ExternalCommand { command, definition }: &ExternalCommand) -> Result<Statement> {
+        let (names, tag) = match (command, definition) {
+            (Command::CreateTable(create), Some(definition)) => return self.create_external(create, definition),
+            (Command::Drop { names, .. }, _) => (&names[..], "DROP EXTERNAL TABLE"),
+            (Command::Alter { name, .. }, _) => (std::slice::from_ref(name), "ALTER EXTERNAL TABLE"),
+            _ => return Err(SqlError::unsupported("this statement, for an external table,")),
+        };
+        for name in names {
+            match self.find_relation(name)? {
+                Some(Relation::Table(table)) if table.external.is_some() => {}
+                Some(other) => {
+                    let message = format!("\"{}\" is not an external table", other.name().name);
+                    return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+                }
+                None => {}
+            }
+        }
+        match self.command(command)? {
+            Statement::Define { changes, .. } => Ok(Statement::Define { tag, changes }),
+            other => Ok(other),
+        }
+    }
+
+    fn create_external(&mut self, create: &CreateTable, definition: &ExternalDefinition) -> Result<Statement> {
+        const TAG: &str = "CREATE EXTERNAL TABLE";
+        let TableContent::Elements(elements) = &create.content else {
+            return Err(syntax_error("columns were expected"));
+        };
+        if definition.is_writable { self.require_may_write_files() } else { self.require_may_load_files() }?;
+        let name = self.place(&create.name, create.temporary)?;
+        if create.if_not_exists && self.catalog.is_name_taken(&name) {
+            self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
+            return Ok(self.defined(TAG));
+        }
+        refuse(matches!(create.distribution, Some(DistributedBy::Replicated)), "a replicated external table")?;
+        let mut table = self.table_from_elements(name, elements)?;
+        // LIKE brings these along, and Greenplum drops them too.
+        table.columns.iter_mut().for_each(|column| column.not_null = false);
+        definition.locations.iter().try_for_each(|location| Location::parse(location).map(drop))?;
+        table.external = Some(External {
+            locations: definition.locations.clone(),
+            is_writable: definition.is_writable,
+            options: definition.options.clone(),
+            rejects: definition.rejects.as_ref().map(|clause| self.external_rejects(&table, clause)).transpose()?,
+        });
+        self.check_external(&table)?;
+        self.create(table, create.distribution.as_ref(), Distribution::Random)?;
+        Ok(self.defined(TAG))
+    }
+
+    fn external_rejects(&mut self, table: &Table, clause: &RejectClause) -> Result<ExternalRejects> {
+        let changes = self.changes.len();
+        let log = clause.logs.then(|| self.log_table(table, clause.into.as_deref())).transpose()?;
+        let is_new = self.changes.len() > changes;
+        let (RejectLimit::Rows(limit) | RejectLimit::Percent(limit)) = clause.limit;
+        Ok(ExternalRejects {
+            limit,
+            is_percent: matches!(clause.limit, RejectLimit::Percent(_)),
+            log: log.map(|log: Arc<Table>| log.id),
+            owns_log: is_new && clause.into.is_none() && !clause.is_persistent,
+        })
+    }
+
+    /// `SELECT gp_truncate_error_log(name)`, if the query is just that.
+    pub fn truncate_error_log(&mut self, query: &ast::Query) -> Result<Option<Statement>> {
+        const FUNCTION: &str = "gp_truncate_error_log";
+        let ast::Body::Select(select) = &query.body else { return Ok(None) };
+        let [ast::Output { expr: ast::Expr::Call(call), .. }] = &select.outputs[..] else { return Ok(None) };
+        let is_alone = select.from.is_empty() && select.condition.is_none() && select.having.is_none();
+        let [name] = &call.args[..] else { return Ok(None) };
+        if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() {
+            return Ok(None);
+        }
+        let name = self.standalone(Clause::Argument, name)?;
+        let (table, log) = self.error_log_named(&[name])?;
+        refuse(log != Self::usual_log_name(&table), "gp_truncate_error_log of a log that other tables may share")?;
+        let found = self.find_relation(&log)?.map(|_| self.table(&log)).transpose()?;
+        let answer = Expr::Literal(Value::Bool(found.is_some()), Type::Bool);
+        let query = self.finish(Rows { plan: Logical::unit(), outputs: vec![(FUNCTION.to_owned(), answer)] })?;
+        let Some(table) = found else { return Ok(Some(Statement::Query(query))) };
+        self.as_reject_log(&table)?;
+        let Statement::Define { changes, .. } = self.truncate(&[(log, false)])? else { return Ok(None) };
+        Ok(Some(Statement::Write(Write { verb: WriteVerb::CreateTableAs, table, changes, query, returning: true })))
+    }
+
+    /// A table that is in no catalog, and takes any row on any segment.
+    pub fn table_for_export(&self, columns: &[(String, Type)]) -> Table {
+        let column = |(number, (name, ty)): (u16, &(String, Type))| TableColumn {
+            number: ColumnNumber(number),
+            name: name.clone(),
+            ty: *ty,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+        };
+        let name = QualifiedName { schema: String::new(), name: String::new() };
+        Table {
+            columns: (1..).zip(columns).map(column).collect(),
+            segments: self.environment.segments(),
+            ..Self::empty_table(ObjectId(0), name, StorageId(0))
+        }
+    }
+
+    /// Refuses an external table that could not be used, or that promises what nothing would enforce.
+    pub(super) fn check_external(&mut self, table: &Table) -> Result<()> {
+        let Some(external) = &table.external else { return Ok(()) };
+        let is_constrained = !table.checks.is_empty() || table.columns.iter().any(|column| column.not_null);
+        refuse(is_constrained || !table.indexes.is_empty(), "a constraint or an index on an external table")?;
+        if !external.is_writable {
+            return Self::check_format(table, external);
+        }
+        if external.rejects.is_some() {
+            return Err(syntax_error("single row error handling may not be used with a writable external table"));
+        }
+        self.export_of(table).map(drop)
+    }
+}

@@ -1,0 +1,240 @@
+//! Reading an external table, and writing rows to files: INSERT into a writable one, and COPY TO.
+
+use std::sync::Arc;
+
+use expr::{Column, Expr};
+use itertools::Itertools;
+use model::catalog::{External, Relation, Table, TableColumn};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use plan::logical::{CopyIn, Logical};
+use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectPolicy};
+
+use crate::binder::Binder;
+use crate::column_names::check_distinct_columns;
+use crate::copy::options;
+use crate::query::Rows;
+use crate::refusal::refuse;
+use crate::relation::is_external;
+use crate::scalar::round_time;
+use crate::scope::Source;
+use crate::syntax::{OptionValue, syntax_error};
+use crate::{Statement, WriteVerb};
+
+/// No text has this byte, and so it stands for no delimiter.
+const NO_DELIMITER: u8 = 0xff;
+
+/// How files are written, or read.
+struct FileFormat {
+    /// `None` for Parquet.
+    options: Option<CopyOptions>,
+    compression: Option<Compression>,
+}
+
+/// Greenplum's options are COPY's, but for a few values.
+fn format_of(table: &Table, external: &External) -> Result<FileFormat> {
+    let is_off = |name: &str| external.option(name).is_some_and(|value| value.eq_ignore_ascii_case("off"));
+    let is_text = external.option("format") == Some("text");
+    let mut given = Vec::new();
+    for (name, values) in &external.options {
+        let value = match (name.as_str(), &values[..]) {
+            ("format", [format]) if ["custom", "binary"].contains(&format.as_str()) => {
+                return Err(SqlError::unsupported(format!("the format \"{format}\" for an external table")));
+            }
+            ("delimiter" | "escape", _) if is_off(name) && !external.is_writable && (is_text || name != "escape") => {
+                continue;
+            }
+            ("escape", [escape]) if is_text && escape == "\\" => continue,
+            // Either is recognised.
+            ("newline", [end]) if end.eq_ignore_ascii_case("lf") => continue,
+            ("newline", [end]) if end.eq_ignore_ascii_case("crlf") && !external.is_writable => continue,
+            ("newline", [end]) => return Err(SqlError::unsupported(format!("NEWLINE '{end}'"))),
+            (_, []) => OptionValue::Star,
+            _ if name.starts_with("force_") => OptionValue::Names(values.clone()),
+            (_, [value, ..]) => OptionValue::One(value.clone()),
+        };
+        given.push((name.clone(), value));
+    }
+    let names = table.columns.iter().map(|column| column.name.clone()).collect_vec();
+    let mut format = file_format(&given, &names, !external.is_writable)?;
+    if let Some(options) = &mut format.options {
+        options.may_mix_line_ends = external.rejects.is_some();
+        if is_off("delimiter") {
+            options.delimiter = NO_DELIMITER;
+        }
+        if is_off("escape") {
+            // This is CSV in which nothing can be quoted.
+            *options = CopyOptions { format: CopyFormat::Csv, quote: 0, escape: 0, ..options.clone() };
+        }
+    }
+    Ok(format)
+}
+
+fn file_format(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<FileFormat> {
+    let is =
+        |value: &OptionValue, wanted: &str| matches!(value, OptionValue::One(it) if it.eq_ignore_ascii_case(wanted));
+    let (compression, rest): (Vec<_>, Vec<_>) = given.iter().cloned().partition(|(name, _)| name == "compression");
+    let compression = match &compression[..] {
+        [] => None,
+        [(_, value)] if is(value, "gzip") => Some(Compression::Gzip),
+        [(_, value)] if is(value, "zstd") => Some(Compression::Zstd),
+        _ => return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "compression must be gzip or zstd")),
+    };
+    if !rest.iter().any(|(name, value)| name == "format" && is(value, "parquet")) {
+        return Ok(FileFormat { options: Some(options(&rest, columns, is_in)?), compression });
+    }
+    if rest.iter().any(|(name, value)| name != "format" && !(name == "encoding" && is(value, "utf8"))) {
+        return Err(syntax_error("cannot specify other options in PARQUET mode"));
+    }
+    check_distinct_columns(columns)?;
+    Ok(FileFormat { options: None, compression })
+}
+
+impl Binder<'_> {
+    pub fn check_format(table: &Table, external: &External) -> Result<()> {
+        format_of(table, external).map(drop)
+    }
+
+    pub fn read_external(
+        &mut self,
+        table: &Table,
+        external: &External,
+        alias: Option<&str>,
+    ) -> Result<(Logical, Source)> {
+        if external.is_writable {
+            return Err(is_external(table));
+        }
+        let alias = alias.unwrap_or(&table.name.name);
+        let options = format_of(table, external)?.options;
+        let column = |stored: &TableColumn| {
+            (self.columns.add(format!("{alias}.{}", stored.name), stored.ty), stored.name.clone())
+        };
+        let columns = table.columns.iter().map(column).collect_vec();
+        let value = |((column, _), stored): (&(Column, String), &TableColumn)| {
+            Ok((format!("{alias}.{}", stored.name), round_time((*column).into(), stored.second_digits)?))
+        };
+        let values = columns.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
+        let load = CopyIn {
+            table_name: table.name.name.clone(),
+            columns,
+            not_null: Vec::new(),
+            second_digits: table.columns.iter().map(|column| column.second_digits).collect(),
+            origin: CopyOrigin::External {
+                locations: external.locations.clone(),
+                is_parquet: options.is_none(),
+                files: Vec::new(),
+            },
+            options: options.unwrap_or(CopyOptions::new(CopyFormat::Text)),
+            rejects: self.reject_policy(table, external)?,
+        };
+        let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
+        let (plan, values) = self.project(Logical::CopyIn(load), named)?;
+        for (value, stored) in values.iter().zip(&table.columns) {
+            self.note_declared(&(*value).into(), stored.second_digits);
+        }
+        Ok((plan, crate::write::row_of(table, &values)))
+    }
+
+    /// Whoever may read the table adds to its log, by the right of whoever made it.
+    fn reject_policy(&mut self, table: &Table, external: &External) -> Result<Option<RejectPolicy>> {
+        let Some(rejects) = &external.rejects else { return Ok(None) };
+        let limit =
+            if rejects.is_percent { RejectLimit::Percent(rejects.limit) } else { RejectLimit::Rows(rejects.limit) };
+        let Some(log) = rejects.log else { return Ok(Some(RejectPolicy { limit, log: None })) };
+        let Some(Relation::Table(log)) = self.catalog.get(log).cloned() else {
+            let message = format!("the error log of external table \"{}\" has been dropped", table.name.name);
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message).hint("Create the external table again."));
+        };
+        self.lock(log.id, LockMode::Append);
+        Ok(Some(RejectPolicy { limit, log: Some(self.as_reject_log(&log)?) }))
+    }
+
+    /// `gp_read_error_log(name)`: the rows that were left out of an external table, or of a COPY into a table.
+    pub fn read_error_log(&mut self, args: &[Expr]) -> Result<(Logical, Source)> {
+        refuse(self.recorder.is_some(), "gp_read_error_log in a view")?;
+        let (table, log) = self.error_log_named(args)?;
+        let (plan, source) = self.read_relation(&log, None)?;
+        let relation = source.fields.iter().find(|field| field.name == "relname");
+        let relation =
+            relation.ok_or_else(|| SqlError::unsupported("reading a table of other columns as an error log"))?;
+        let name = Expr::Literal(Value::Text(table.name.name.clone()), Type::Text);
+        let plan = plan.filter(expr::compare(expr::CompareOp::Eq, relation.column.into(), name)?);
+        Ok((plan, Source { name: vec!["gp_read_error_log".to_owned()], ..source }))
+    }
+
+    /// The table that a function's only argument names, and the name of its log.
+    pub fn error_log_named(&mut self, args: &[Expr]) -> Result<(Arc<Table>, Vec<String>)> {
+        let name = match args {
+            [name] => self.constant(name)?,
+            _ => None,
+        };
+        let Some(Value::Text(name)) = name else {
+            return Err(SqlError::unsupported("naming an error log's table by anything but one constant text"));
+        };
+        let table = self.any_table(&crate::syntax::parse_name(&name)?)?;
+        let log = table.external.as_ref().and_then(External::log).and_then(|log| self.catalog.get(log));
+        let name = match log {
+            Some(log) => vec![log.name().schema.clone(), log.name().name.clone()],
+            None => Self::usual_log_name(&table),
+        };
+        Ok((table, name))
+    }
+
+    /// Where the rows go that are inserted into a table, if it is external.
+    pub fn export_of(&mut self, table: &Table) -> Result<Option<Box<Export>>> {
+        let Some(external) = &table.external else { return Ok(None) };
+        let folders: Vec<_> = external.locations.iter().map(|location| Location::parse(location)).try_collect()?;
+        let folder = folders.into_iter().map(|location| location.path).all_equal_value();
+        let folder = folder.map_err(|_| SqlError::unsupported("a writable external table with several paths"))?;
+        let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty)).collect();
+        self.export(folder, format_of(table, external)?, columns).map(|export| Some(Box::new(export)))
+    }
+
+    fn export(&mut self, folder: String, format: FileFormat, columns: Vec<(String, Type)>) -> Result<Export> {
+        refuse(folder.contains(['*', '?', '[']), "a pattern as the place to write to")?;
+        let seconds = self.environment.context().statement_start / 1_000_000;
+        let random = u128::from_le_bytes(self.environment.fresh_salt()) as u32;
+        Ok(Export {
+            folder,
+            file_name: None,
+            needs_empty_folder: false,
+            token: format!("{seconds}-{random:08x}"),
+            columns,
+            options: format.options,
+            compression: format.compression,
+        })
+    }
+
+    /// A path that ends in a slash is a folder, to which all the segments write. Any other is one file.
+    pub fn copy_to_files(&mut self, rows: Rows, path: &str, given: &[(String, OptionValue)]) -> Result<Statement> {
+        let path = Location::parse(path)?.path;
+        let (folder, file_name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+        refuse(folder == "s3://" || [".", ".."].contains(&file_name), "writing to a path that names no file")?;
+        let names = rows.outputs.iter().map(|(name, _)| name.clone()).collect_vec();
+        let mut format = file_format(given, &names, false)?;
+        format.compression = format.compression.or(Compression::of_file(file_name));
+        if !file_name.is_empty() {
+            let query = self.finish(rows)?;
+            let columns = query.outputs.iter().map(|(name, column)| (name.clone(), column.ty)).collect();
+            let export = self.export(folder.to_owned(), format, columns)?;
+            return Ok(Statement::CopyToFile {
+                query,
+                export: Export { file_name: Some(file_name.to_owned()), ..export },
+            });
+        }
+        let (plan, fields) = self.materialize(rows)?;
+        refuse(fields.is_empty(), "exporting rows without columns")?;
+        let columns = fields.iter().map(|field| (field.name.clone(), field.column.ty)).collect_vec();
+        let table = Arc::new(self.table_for_export(&columns));
+        let export = Export { needs_empty_folder: true, ..self.export(folder.to_owned(), format, columns)? };
+        let insert = Logical::Insert {
+            input: Box::new(plan),
+            table: table.clone(),
+            values: fields.iter().map(|field| field.column).collect(),
+            checks: Vec::new(),
+            replaces: None,
+            export: Some(Box::new(export)),
+        };
+        let count = self.count_rows(insert);
+        self.finish_write(WriteVerb::CopyOut, table, count, false)
+    }
+}
