@@ -41,7 +41,7 @@ model::formats! {
         3 => fired: RuleSet,
         #[advisory(V2)] 44 => storages_written: u32,
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
-        #[since(V2)] 141 => exported: Vec<String>,
+        #[since(V2)] 46 => exported: Vec<String>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

@@ -31,8 +31,8 @@ model::formats! {
         7 => force_quote: Vec<usize>,
         8 => force_not_null: Vec<usize>,
         9 => force_null: Vec<usize>,
-        #[since(V2)] 141 => fills_missing_fields: bool,
-        #[since(V2)] 142 => encoding: Option<Encoding>,
+        #[since(V2)] 10 => fills_missing_fields: bool,
+        #[since(V2)] 11 => encoding: Option<Encoding>,
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }
@@ -51,14 +51,14 @@ model::formats! {
     enum CopyOrigin {
         0 => Client,
         1 => Files { 0 => pattern: String, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
-        #[since(V2)] 141 => External { 0 => locations: Vec<String>, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
+        #[since(V2)] 2 => External { 0 => locations: Vec<String>, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
     }
 
     struct FileVersion {
         0 => name: String,
         1 => bytes: u64,
         2 => modified: SystemTime,
-        #[since(V2)] 141 => tag: Option<String>,
+        #[since(V2)] 3 => tag: Option<String>,
     }
 
     struct LoadFile {
@@ -182,7 +182,7 @@ model::formats! {
         2 => segments: u16,
         3 => is_replicated: bool,
         #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
-        #[since(V2)] 141 => export: Option<Box<Export>>,
+        #[since(V2)] 5 => export: Option<Box<Export>>,
     }
 
     struct Scan {
@@ -306,7 +306,7 @@ model::formats! {
         2 => busy_nanos: u64,
         3 => peak_memory_bytes: u64,
         4 => spilled_bytes: u64,
-        #[advisory(V2)] 141 => rejected: u64,
+        #[advisory(V2)] 5 => rejected: u64,
     }
 
     struct Window {

@@ -182,6 +182,9 @@ impl Binder<'_> {
     /// Where the rows go that are inserted into a table, if it is external.
     pub fn export_of(&mut self, table: &Table) -> Result<Option<Box<Export>>> {
         let Some(external) = &table.external else { return Ok(None) };
+        if !external.is_writable {
+            return Err(is_external(table));
+        }
         let folders: Vec<_> = external.locations.iter().map(|location| Location::parse(location)).try_collect()?;
         let folder = folders.into_iter().map(|location| location.path).all_equal_value();
         let folder = folder.map_err(|_| SqlError::unsupported("a writable external table with several paths"))?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use testbed::{Cluster, Session, eventually};
+use testbed::{Cluster, Role, Session, eventually};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{LEDGERLINE, REPOSITORY, python};
@@ -14,7 +14,7 @@ const SPARK: &str = "(id int, at timestamptz, tags text[], sizes int[], day date
 const SPARKS_ROWS: [&str; 3] = [
     "1|2024-01-02 03:04:05.678901+00|{a,NULL}|{1,2}|2024-01-31|São/Paulo",
     "2|9999-12-31 00:00:00+00|{}|{40000}|2024-01-31|São/Paulo",
-    "3|||{3}|2024-01-31|São/Paulo",
+    "3|NULL|NULL|{3}|2024-01-31|São/Paulo",
 ];
 /// Both Ledgerline and DuckDB can compute these rows.
 const MIXED: &str = "
@@ -74,7 +74,7 @@ async fn an_external_table_reads_the_files_that_are_there_now() {
     let place = "22008: COPY incoming, file \"a.txt\", line 2, column day: \"31/01/2024\"";
     assert_eq!(failure(&session, "INSERT INTO customer SELECT * FROM incoming").await, place);
     session.run("SET DateStyle = 'ISO, DMY'; INSERT INTO customer SELECT * FROM incoming").await;
-    let loaded = ["1|Café C:\\new|2024-01-31", "2||2024-02-01", "3|short|"];
+    let loaded = ["1|Café C:\\new|2024-01-31", "2|NULL|2024-02-01", "3|short|NULL"];
     assert_eq!(session.rows("SELECT * FROM customer ORDER BY id").await, loaded);
 
     fs::write(folder.join("b.txt"), "id|name|day\n4|new|\n").unwrap();
@@ -225,6 +225,25 @@ async fn duckdb_reads_back_what_all_the_segments_export() {
     session.run("COPY (SELECT id FROM mixed WHERE false) TO 'out/none/' (FORMAT parquet)").await;
     let count = format!("SELECT count(id) FROM '{root}/out/none/*.parquet'");
     assert_eq!(python(FILES, &["query", &count]).await, "0\n");
+}
+
+#[tokio::test]
+async fn an_export_that_loses_a_host_has_each_row_once() {
+    let (cluster, session, folder) = with_folder().await;
+    session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n DISTRIBUTED BY (n)").await;
+    let victim = cluster.status().await.select(|process| process.role == Role::Primary && process.host == "h2");
+    let out = folder.join("out");
+    fs::create_dir(&out).unwrap();
+    let has_draft = || names_in(&out).iter().any(|name| !names_in(&out.join(name)).is_empty());
+    let strike = async {
+        eventually("a draft appears", async || has_draft().then_some(())).await;
+        victim.kill();
+    };
+    let export = "COPY (SELECT a.n * 10000 + b AS id, md5((a.n + b)::text) FROM t a, generate_series(1, 2000) b)
+                  TO 'out/' (FORMAT parquet)";
+    tokio::join!(session.run(export), strike);
+    let count = format!("SELECT count(*) AS a, count(DISTINCT id) AS b FROM '{}/*.parquet'", out.display());
+    assert_eq!(python(FILES, &["query", &count]).await, "4000000|4000000\n");
 }
 
 #[tokio::test]

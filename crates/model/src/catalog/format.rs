@@ -74,7 +74,7 @@ crate::formats! {
         7 => is_unlogged: bool,
         8 => segments: u16,
         #[since(V2)] 9 => indexes: Vec<Index>,
-        #[since(V2)] 141 => external: Option<External>,
+        #[since(V2)] 10 => external: Option<External>,
     }
 
     struct External {
