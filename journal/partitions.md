@@ -25,6 +25,11 @@ The planner prunes every other scan, and sends no bounds with it.
 
 Nothing new prunes while running. Every file lies within its partition's bounds, so the zones that a join's filter is tested against are at least as tight.
 
+## Small files
+
+A file of under 64 KiB is kept in the log, within a budget that the store recounts from time to time. The recount missed a running statement's files, which had never been more than one.
+Ten million rows into 3,000 partitions thus outgrew a write set, and failed. A statement now keeps at most 4 MiB of its files there.
+
 ## Locks
 
 Locking every partition for an INSERT into the table would be 3,000 requests. So the locks became hierarchical, with intention modes. They are no longer in one order of strength,

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
 use model::{HostId, Result, SqlError, SqlState};
@@ -68,7 +68,8 @@ impl LoadFolder {
         let mut name = String::new();
         for step in steps {
             name = join(&name, &step);
-            match fs::create_dir(directory.join(step)) {
+            let new = directory.join(step);
+            match fs::create_dir(&new).and_then(|()| fs::set_permissions(&new, fs::Permissions::from_mode(0o755))) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                     return Err(SqlError::new(SqlState::IO_ERROR, format!("could not make \"{name}\": {error}")));
                 }

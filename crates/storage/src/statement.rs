@@ -23,6 +23,9 @@ use crate::{Draft, FileId, FileRecord, Store};
 
 /// The largest file that may be kept in the log.
 const INLINE_BYTES: usize = 64 << 10;
+/// The store recounts its inline files without those of running statements. One that leaves a small file in each of
+/// thousands of partitions would otherwise outgrow both the store's budget and a write set.
+const INLINE_BYTES_A_STATEMENT: usize = 4 << 20;
 
 /// What a statement's new files are.
 #[derive(Default)]
@@ -41,6 +44,7 @@ pub struct Statement {
     listings: Mutex<HashMap<StorageId, Listing>>,
     writes: Mutex<BTreeMap<StorageId, TableWrites>>,
     purpose: Mutex<Purpose>,
+    inline_bytes: Mutex<usize>,
 }
 
 impl Statement {
@@ -50,8 +54,8 @@ impl Statement {
             store.open_transaction(stamp.epoch, own.txn);
             store.with_transaction(stamp.epoch, own, |_, _| Ok(()))?;
         }
-        let (listings, writes, purpose) = Default::default();
-        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose }))
+        let (listings, writes, purpose, inline_bytes) = Default::default();
+        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose, inline_bytes }))
     }
 
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
@@ -147,6 +151,13 @@ impl Statement {
             transaction.add(current, tables)?;
             Ok(true)
         })
+    }
+
+    fn admit_inline(&self, bytes: usize) -> bool {
+        let mut admitted = self.inline_bytes.lock();
+        let fits = *admitted + bytes <= INLINE_BYTES_A_STATEMENT && self.store.admit_inline(bytes);
+        *admitted += if fits { bytes } else { 0 };
+        fits
     }
 
     fn own(&self) -> Result<&OwnWrites> {
@@ -257,7 +268,7 @@ impl FileBuilder {
     fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         let summary = Arc::new(summary);
-        let record = if self.draft.is_none() && self.statement.store.admit_inline(self.buffer.len()) {
+        let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
             FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)), base }

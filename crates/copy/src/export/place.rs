@@ -1,7 +1,8 @@
 //! A folder that an export writes to, in the load folder or in a bucket.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use model::{Result, SqlError, SqlState};
@@ -12,6 +13,8 @@ use crate::bucket::{Key, ObjectWriter, PART_BYTES};
 use crate::folder::is_hidden;
 
 const BUFFER_BYTES: usize = 256 << 10;
+/// As in PostgreSQL, others may read an export, though none of the process's other files.
+const FILE_MODE: u32 = 0o644;
 
 pub enum Place {
     Local(PathBuf),
@@ -66,6 +69,7 @@ impl Place {
                 // It may be a link, which must not be followed.
                 let _ = fs::remove_file(&path);
                 let file = File::create_new(&path).map_err(|error| unwritable(&path, error))?;
+                file.set_permissions(Permissions::from_mode(FILE_MODE)).map_err(|error| unwritable(&path, error))?;
                 Sink::Local(BufWriter::with_capacity(BUFFER_BYTES, file))
             }
             Place::Remote(key) => Sink::Remote(ObjectWriter::new(key)),
