@@ -25,14 +25,16 @@ pub(crate) struct OpenFile {
 
 enum Content {
     Local(File),
-    Remote(ObjectReader),
+    Remote(Box<ObjectReader>),
 }
 
 impl OpenFile {
     pub fn open(folder: &LoadFolder, load: &LoadFile, access: Access, memory: &Account) -> Result<Arc<Self>> {
         let version = load.version.clone();
         let content = match bucket_and_key(&version.name) {
-            Some((bucket, key)) => Content::Remote(ObjectReader::new(Key::new(bucket, key)?, &version, access, memory)),
+            Some((bucket, key)) => {
+                Content::Remote(Box::new(ObjectReader::new(Key::new(bucket, key)?, &version, access, memory)))
+            }
             None => Content::Local(folder.open(load)?),
         };
         let file = Self { content, version };

@@ -10,13 +10,14 @@ use coordinator::{Attestation, Changes, HeldLocks, ReadPreference, Roster, Route
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::catalog::{Role, Table};
+use model::catalog::{Position, Role, Run, Table};
 use model::{CommitNumber, LockMode, ObjectId, Result, RoleId, SegmentId, SqlError, StorageId, Term, TxnId};
 use protocol::{LayoutChange, TxnStatus};
 use tokio::sync::{RwLock, watch};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
 use crate::row_counts::RowCountUpdate;
+use crate::sequences::{CounterOperation, SequenceRef};
 use crate::server::{News, Server};
 
 /// No statement needs more ids of one kind.
@@ -246,6 +247,11 @@ requests! {
 
     /// Asks whether a commit whose answer was lost may be acknowledged after all.
     "leader.resolve": Resolve { txn: TxnId } -> TxnStatus = |server, _| { server.leader.resolve(txn).await }
+
+    /// Drawing values twice only skips some. Setting the count must not be repeated, since others may have drawn meanwhile.
+    "leader.count": Count { sequence: SequenceRef, operation: CounterOperation } -> (Vec<Run>, Position) = |server, _| {
+        server.counters.run(sequence, operation).await
+    }
 
     "leader.compact": Compact { table: Arc<Table> } -> () = |server, _| { server.leader.compact(&table).await }
 

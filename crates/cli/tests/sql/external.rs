@@ -92,6 +92,8 @@ async fn an_external_table_reads_the_files_that_are_there_now() {
     let cases = [
         ("INSERT INTO incoming VALUES (1)", "42809"),
         ("DELETE FROM incoming", "42809"),
+        ("MERGE INTO incoming USING customer ON true WHEN NOT MATCHED THEN INSERT VALUES (1)", "42809"),
+        ("ALTER TABLE incoming ADD PRIMARY KEY (id)", "0A000"),
         ("TRUNCATE incoming", "42809"),
         ("COPY incoming FROM 'a.txt'", "42809"),
         ("CREATE INDEX ON incoming (id)", "42809"),
@@ -211,6 +213,7 @@ async fn duckdb_reads_back_what_all_the_segments_export() {
     let before = names_in(&folder.join("out/added")).len();
     let cases = [
         ("INSERT INTO outgoing (id) SELECT 1 / (id - 199999) FROM mixed", "22012"),
+        ("WITH w AS (INSERT INTO outgoing TABLE mixed) INSERT INTO outgoing TABLE mixed", "0A000"),
         ("TABLE outgoing", "42809"),
         ("COPY mixed TO 'out/csv/' CSV", "58P02"),
         ("COPY (SELECT 1e-30::numeric / id AS tiny FROM mixed) TO 'out/tiny/' (FORMAT parquet)", "22003"),

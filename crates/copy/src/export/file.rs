@@ -22,7 +22,7 @@ pub struct FileWriter {
 
 enum Format {
     Parquet(Box<ParquetWriter>),
-    Rows { rows: RowWriter, output: Output, bytes: u64 },
+    Rows { rows: Box<RowWriter>, output: Box<Output>, bytes: u64 },
 }
 
 enum Output {
@@ -38,8 +38,8 @@ impl FileWriter {
             let writer = ParquetWriter::new(sink, export, context, memory)?;
             return Ok(Self { format: Format::Parquet(Box::new(writer)), _buffers });
         };
-        let rows = RowWriter::new(options, &export.columns, context);
-        let mut output = Output::new(sink, export.compression).map_err(write_failure)?;
+        let rows = Box::new(RowWriter::new(options, &export.columns, context));
+        let mut output = Box::new(Output::new(sink, export.compression).map_err(write_failure)?);
         output.write(&rows.header().unwrap_or_default())?;
         Ok(Self { format: Format::Rows { rows, output, bytes: 0 }, _buffers })
     }

@@ -165,9 +165,7 @@ impl ParquetReader {
             let mut fault = |row, error| _ = faults.entry(row).or_insert((name.as_str(), error));
             let array = match source {
                 Source::Stored(position) => convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?,
-                Source::Path(value) => {
-                    arrow::compute::take(value, &UInt32Array::from(vec![0; stored.num_rows()]), None)?
-                }
+                Source::Path(value) => model::copying::take(value, &UInt32Array::from(vec![0; stored.num_rows()]))?,
             };
             if let Some(digits) = *second_digits {
                 convert::check_second_digits(&array, *ty, digits, &mut fault);

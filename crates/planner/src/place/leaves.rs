@@ -43,6 +43,7 @@ fn table_ref_with(table: &Table, partitioning: Partitioning) -> TableRef {
         is_replicated: table.distribution == Distribution::Replicated,
         indexed: table.indexed_columns(),
         export: None,
+        since: None,
     }
 }
 
@@ -118,7 +119,8 @@ impl Planner<'_> {
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
         let table = table_ref_with(&scan.table, self.partitions_to_read(&scan, &filters));
-        let Scan { alias, columns, .. } = scan;
+        let Scan { alias, columns, recent, .. } = scan;
+        let table = TableRef { since: recent.map(|recent| recent.since), ..table };
         let scan = physical::Scan { table, alias, columns, filters, runtime_filters: Vec::new() };
         let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { resident_row_ids, guess, ..path }))
@@ -172,7 +174,11 @@ impl Planner<'_> {
             };
             columns.insert(column.id, profile);
         }
-        Profile { rows, columns }
+        let mut profile = Profile { rows, columns };
+        if let Some(recent) = scan.recent {
+            profile.resize(rows.min(recent.estimated_rows.max(1) as f64));
+        }
+        profile
     }
 
     fn exaggeration_of(&self, table: &str) -> f64 {

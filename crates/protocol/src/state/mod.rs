@@ -502,6 +502,9 @@ mod tests {
             is_unlogged: false,
             indexes: Vec::new(),
             external: None,
+            foreign_keys: Vec::new(),
+            sequences: Vec::new(),
+            has_default_distribution: false,
         }))
     }
 

@@ -149,6 +149,9 @@ impl Session {
                 (bound, None) => bound?,
             };
             pg_settings::order_reads(&mut bound.statement)?;
+            if bound.locks_rows {
+                self.open_transaction().check_may_lock_rows()?;
+            }
             if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
                 self.handle.activity().waits_for_lock = true;
                 self.lock(&bound.locks, &view).await?;
@@ -223,10 +226,17 @@ impl Session {
         let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
-            Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
+            Statement::Write(write)
+                if write.changes.is_empty()
+                    && is_own(write.table.id)
+                    && write.targets.iter().all(|target| is_own(target.table.id)) =>
+            {
+                return Ok(true);
+            }
             Statement::Write(sql::Write { verb: sql::WriteVerb::CopyOut, .. }) => return Ok(false),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
@@ -239,7 +249,7 @@ impl Session {
         Ok(true)
     }
 
-    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+    pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
         let transaction = self.open_transaction();
@@ -249,6 +259,12 @@ impl Session {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
             }
         }
+        Ok(())
+    }
+
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+        self.take_locks(locks).await?;
+        let transaction = &*self.open_transaction();
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
         if transaction.has_fixed_snapshot() {
             let then = view.snapshot.catalog();

@@ -5,6 +5,8 @@
 //! | `execute` | parses a statement, takes its snapshot, binds it and takes its locks |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `keys` | checks unique keys once rows have been written |
+//! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
 mod commit;
@@ -12,7 +14,9 @@ mod environment;
 mod execute;
 mod external;
 mod file_log;
+mod keys;
 mod reorganize;
+mod reshape;
 mod statements;
 
 use std::collections::HashMap;
@@ -20,7 +24,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{Fields, Rows};
+use dispatch::{DrawnValues, Fields, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Type};
@@ -60,6 +64,7 @@ pub struct Session {
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
     notices: Vec<SqlError>,
+    drawn: Arc<parking_lot::Mutex<DrawnValues>>,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -129,6 +134,7 @@ impl Session {
             prepared: HashMap::new(),
             cursors: HashMap::new(),
             notices: Vec::new(),
+            drawn: Arc::default(),
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,

@@ -9,16 +9,20 @@ use super::statements::Outcome;
 
 impl Session {
     pub(super) async fn reorganize(&mut self, statement: Reorganize, mut view: ReadView) -> Result<Outcome> {
-        let Reorganize { tag, changes, violations, moves } = statement;
+        let Reorganize { tag, changes, violations, assertions, moves } = statement;
         // The snapshot of REPEATABLE READ may lack rows, which would then go unchecked or be left behind.
         if !view.is_fresh {
             view.snapshot = view.leader.snapshot().await?;
         }
+        self.confirm_keys_before(&changes).await?;
         self.change_catalog(&view, changes)?;
         for (query, error) in violations {
             if self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_row_count().await? > 0 {
                 return Err(error);
             }
+        }
+        for assertion in assertions {
+            self.assert(assertion, false, &view).await?;
         }
         if let Some(write) = moves {
             self.write(write, view).await?;

@@ -89,7 +89,7 @@ impl Binder<'_> {
         let [ast::Output { expr: ast::Expr::Call(call), .. }] = &select.outputs[..] else { return Ok(None) };
         let is_alone = select.from.is_empty() && select.condition.is_none() && select.having.is_none();
         let [name] = &call.args[..] else { return Ok(None) };
-        if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() {
+        if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() || query.with.is_some() {
             return Ok(None);
         }
         let name = self.standalone(Clause::Argument, name)?;
@@ -100,8 +100,9 @@ impl Binder<'_> {
         let query = self.finish(Rows { plan: Logical::unit(), outputs: vec![(FUNCTION.to_owned(), answer)] })?;
         let Some(table) = found else { return Ok(Some(Statement::Query(query))) };
         self.as_reject_log(&table)?;
-        let Statement::Define { changes, .. } = self.truncate(&[(log, false)])? else { return Ok(None) };
-        Ok(Some(Statement::Write(Write { verb: WriteVerb::CreateTableAs, table, changes, query, returning: true })))
+        let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false)? else { return Ok(None) };
+        let write = Write { verb: WriteVerb::Select, table, changes, query, returning: true, targets: Vec::new() };
+        Ok(Some(Statement::Write(write)))
     }
 
     /// A table that is in no catalog, and takes any row on any segment.
@@ -127,7 +128,8 @@ impl Binder<'_> {
     pub(super) fn check_external(&mut self, table: &Table) -> Result<()> {
         let Some(external) = &table.external else { return Ok(()) };
         let is_constrained = !table.checks.is_empty() || table.columns.iter().any(|column| column.not_null);
-        refuse(is_constrained || !table.indexes.is_empty(), "a constraint or an index on an external table")?;
+        let has_keys = !table.indexes.is_empty() || !table.foreign_keys.is_empty();
+        refuse(is_constrained || has_keys, "a constraint or an index on an external table")?;
         if !external.is_writable {
             return Self::check_format(table, external);
         }

@@ -7,6 +7,7 @@ use model::{Registry, Result, SqlError, SqlState, Type, Value};
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
+use crate::sequence_uses::uses_sequence;
 use crate::set_functions::returns_set;
 use crate::syntax::ast::{self, Call};
 use crate::type_name;
@@ -106,10 +107,11 @@ impl Binder<'_> {
             ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [_]) => {
                 return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
             }
+            ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             _ => {}
         }
         if !expr::has_function(name)
-            && args.iter().all(|arg| arg.columns().is_empty())
+            && args.iter().all(|arg| arg.columns().is_empty() && !uses_sequence(arg))
             && let Some(value) = self.session_function(name, &args)?
         {
             return Ok(value);

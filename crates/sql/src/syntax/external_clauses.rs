@@ -36,7 +36,8 @@ pub(super) fn take_from(text: &mut Text) -> Result<Option<Taken>> {
         );
     }
     reader.eat("web");
-    let mut taken = vec![1..reader.position];
+    let own_words = 1..reader.position;
+    let mut taken = vec![own_words];
     let _ = is_create && (reader.eat("temp") || reader.eat("temporary"));
     reader.expect("table")?;
     let mut definition = None;

@@ -11,7 +11,7 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::partition_command::{CreatePartition, PartitionBy, PartitionKey};
 use crate::refusal::refuse;
-use crate::syntax::{CreateTable, DistributedBy, TableContent, TableElement, syntax_error};
+use crate::syntax::{ConstraintRule, CreateTable, DistributedBy, TableContent, TableElement, syntax_error};
 
 const TAG: &str = "CREATE TABLE";
 
@@ -66,12 +66,12 @@ impl Binder<'_> {
         self.make_room(&parent, &name.name, &bounds, &mut edit)?;
 
         let mut named = parent.named(self.fresh_object(), name.clone(), None);
-        if !create.checks.is_empty() {
+        if !create.constraints.is_empty() {
             let mut own = Table { name, checks: Vec::new(), ..Table::clone(&parent.root) };
-            for check in &create.checks {
-                let condition = self.define_check(&own, &check.condition)?;
-                self.add_check(&mut own, check.name.as_ref(), condition)?;
+            for constraint in &create.constraints {
+                refuse(!matches!(constraint.rule, ConstraintRule::Check { .. }), "a partition with a key of its own")?;
             }
+            self.add_first_constraints(&mut own, create.constraints.iter().collect())?;
             named.checks = own.checks;
         }
         match &create.partition_by {
@@ -87,7 +87,7 @@ impl Binder<'_> {
         &self,
         elements: &[TableElement],
     ) -> Result<Option<Distribution>> {
-        let Some(TableElement::Like { table, .. }) = elements.first() else { return Ok(None) };
+        let Some(TableElement::Like(table, _)) = elements.first() else { return Ok(None) };
         Ok(self.partitioned_root(self.table(table)?.id).map(|root| root.distribution.clone()))
     }
 }
