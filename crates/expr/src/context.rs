@@ -16,6 +16,8 @@ use crate::{Sleep, Wanted};
 pub struct Context {
     /// The session's `TimeZone`; empty means UTC.
     pub time_zone: String,
+    /// Whether the session's `DateStyle` reads `01/02/2024` as the first of February.
+    pub is_day_first: bool,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -44,6 +46,7 @@ impl fmt::Debug for dyn Sequences {
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
+    pub is_day_first: bool,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub wanted: Wanted,
@@ -56,13 +59,13 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        let &Context { transaction_start, statement_start, .. } = context;
+        let &Context { is_day_first, transaction_start, statement_start, .. } = context;
         let system = context.system.clone();
         let sleep = context.sleep.clone();
         let wanted = context.wanted.clone();
         let sequences = context.sequences.clone();
         let rules = context.rules.clone();
-        Ok(Self { zone, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
+        Ok(Self { zone, is_day_first, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
     }
 
     /// What a clock on the session's wall showed when the transaction began.
@@ -71,6 +74,6 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now<'_> {
-        Now { zone: &self.zone, instant: self.transaction_start }
+        Now { zone: &self.zone, instant: self.transaction_start, is_day_first: self.is_day_first }
     }
 }

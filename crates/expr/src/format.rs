@@ -40,7 +40,8 @@ model::formats! {
         0 => time_zone: String,
         1 => transaction_start: i64,
         2 => statement_start: i64,
-        3 => rules: Rules; system, sleep, wanted, sequences
+        3 => rules: Rules,
+        #[since(V2)] 4 => is_day_first: bool; system, sleep, wanted, sequences
     }
 
     struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id }

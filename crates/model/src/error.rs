@@ -116,6 +116,7 @@ impl SqlState {
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
     pub const IO_ERROR: Self = Self(*b"58030");
     pub const UNDEFINED_FILE: Self = Self(*b"58P01");
+    pub const DUPLICATE_FILE: Self = Self(*b"58P02");
     pub const CONFIG_FILE_ERROR: Self = Self(*b"F0000");
     pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
     pub const NO_DATA_FOUND: Self = Self(*b"P0002");

@@ -10,7 +10,7 @@ use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, MotionId, SegmentId, Since, Site, SqlError, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
-use crate::{Checkpoint, CopyOptions, Grid, LoadFile, Window};
+use crate::{Checkpoint, CopyOptions, Export, Grid, LoadFile, Window};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -167,6 +167,8 @@ pub struct TableRef {
     pub is_replicated: bool,
     /// The columns on which new files must have Bloom filters.
     pub indexed: Vec<ColumnNumber>,
+    /// Where inserted rows go, if not to its partitions.
+    pub export: Option<Box<Export>>,
     /// Present if only its newest rows are to be read.
     pub since: Option<Since>,
 }
@@ -180,6 +182,7 @@ impl TableRef {
             segments: u16::MAX,
             is_replicated: false,
             indexed: Vec::new(),
+            export: None,
             since: None,
         }
     }
@@ -592,6 +595,8 @@ pub struct NodeMetrics {
     pub busy_nanos: u64,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// The rows of a file that it could not read, and left out.
+    pub rejected: u64,
 }
 
 /// What one site has seen of one node so far, for comparing with the planner's estimates.

@@ -22,6 +22,7 @@ mod copy;
 mod deferred;
 mod define;
 mod environment;
+mod external;
 mod in_memory;
 mod invocation;
 mod keywords;

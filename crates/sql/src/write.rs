@@ -152,8 +152,10 @@ impl Binder<'_> {
         let ast::Write { with, table: name, only, alias, action, returning, assigned_field } = write;
         self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
+        let is_plain_insert = matches!(action, ast::WriteAction::Insert { on_conflict: None, .. });
         let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
             Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
+            Relation::Table(table) if table.external.is_some() && is_plain_insert => table,
             _ if *only => without_partitions(&self.table(name)?),
             _ => self.table(name)?,
         };
@@ -245,6 +247,9 @@ impl Binder<'_> {
         returning: bool,
     ) -> Result<Statement> {
         let query = self.finish(rows)?;
+        if self.has_writes_in_with && query.root.export().is_some() {
+            return Err(SqlError::unsupported("writing to files in a statement that has writes in WITH"));
+        }
         let changes = std::mem::take(&mut self.changes);
         let mut targets = std::mem::take(&mut self.targets);
         // No part of a statement sees the rows that another part writes.
@@ -411,7 +416,8 @@ impl Binder<'_> {
             verdicts.push((verdict, std::mem::replace(&mut check.violated, verdict.into())));
         }
         let input = Box::new(if verdicts.is_empty() { plan } else { plan.extend(verdicts) });
-        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None }, row))
+        let export = self.export_of(table)?;
+        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
     }
 
     /// NOT NULL and CHECK, for a row with these values.

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::external::{External, ExternalRejects};
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
@@ -83,10 +84,20 @@ crate::formats! {
         #[since(V2)] 10 => foreign_keys: Vec<ForeignKey>,
         #[since(V2)] 11 => sequences: Vec<OwnedSequence>,
         #[since(V2)] 12 => has_default_distribution: bool,
-        #[since(V2)] 13 => materialized: Option<Materialized>,
+        #[since(V2)] 13 => external: Option<External>,
+        #[since(V2)] 14 => materialized: Option<Materialized>,
     }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
+
+    struct External {
+        0 => locations: Vec<String>,
+        1 => is_writable: bool,
+        2 => options: Vec<(String, Vec<String>)>,
+        3 => rejects: Option<ExternalRejects>,
+    }
+
+    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool }
 
     struct Index {
         0 => id: ObjectId,

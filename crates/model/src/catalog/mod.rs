@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod definition;
+mod external;
 mod format;
 mod keys;
 mod named_partitions;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use external::{External, ExternalRejects};
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
@@ -63,6 +65,7 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    pub external: Option<External>,
     pub foreign_keys: Vec<ForeignKey>,
     pub sequences: Vec<OwnedSequence>,
     /// Whether no DISTRIBUTED clause has been given, so that a key which is added later may choose the distribution.

@@ -209,11 +209,11 @@ impl<'a> Planner<'a> {
             Logical::Delete { input, table, segment_id, row_id, if_repeated } => {
                 self.delete(*input, &table, segment_id, row_id, if_repeated)?
             }
-            Logical::Insert { input, table, values, checks, replaces: Some(old) } => {
+            Logical::Insert { input, table, values, checks, replaces: Some(old), .. } => {
                 self.update(*input, &table, &values, &checks, &old)?
             }
-            Logical::Insert { input, table, values, checks, replaces: None } => {
-                self.insert(*input, &table, &values, checks)?
+            Logical::Insert { input, table, values, checks, replaces: None, export } => {
+                self.insert(*input, &table, &values, checks, export)?
             }
             Logical::Join { .. } | Logical::GroupingSets { .. } => unreachable!("dealt with above, or lowered"),
         })

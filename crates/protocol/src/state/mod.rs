@@ -502,6 +502,7 @@ mod tests {
             is_unlogged: false,
             indexes: Vec::new(),
             materialized: None,
+            external: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),
             has_default_distribution: false,

@@ -281,6 +281,7 @@ impl Session {
             {
                 return Ok(true);
             }
+            Statement::Write(sql::Write { verb: sql::WriteVerb::CopyOut, .. }) => return Ok(false),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
             Statement::Reshape(reshape) => reshape.tag,

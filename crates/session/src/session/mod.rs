@@ -13,6 +13,7 @@
 mod commit;
 mod environment;
 mod execute;
+mod external;
 mod file_log;
 mod keys;
 mod reorganize;
@@ -196,6 +197,7 @@ impl Session {
         let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
         expr::Context {
             time_zone: self.settings.text("timezone").to_owned(),
+            is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()

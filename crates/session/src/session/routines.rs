@@ -66,7 +66,7 @@ impl Routines {
         if callers_view.is_some() && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
             return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
         }
-        let Some(Query { root, .. }) = query_of(statement).filter(|_| self.is_running()) else { return Ok(()) };
+        let Some(Query { root, .. }) = statement.query().filter(|_| self.is_running()) else { return Ok(()) };
         if *stands_for_many && any_node(root, &|node| node.exprs().into_iter().any(expr::Expr::is_volatile)) {
             return Err(SqlError::unsupported("a volatile expression in a function that is called for each row"));
         }
@@ -90,16 +90,6 @@ fn write_of(statement: &Statement) -> Option<&Write> {
     match statement {
         Statement::Write(write) => Some(write),
         Statement::Explain { statement, .. } => write_of(statement),
-        _ => None,
-    }
-}
-
-fn query_of(statement: &Statement) -> Option<&Query> {
-    match statement {
-        Statement::Query(query) | Statement::Write(Write { query, .. }) | Statement::Declare { query, .. } => {
-            Some(query)
-        }
-        Statement::Explain { statement, .. } => query_of(statement),
         _ => None,
     }
 }

@@ -83,6 +83,7 @@ impl Binder<'_> {
                 let mut table = Table::clone(old);
                 let mut rows = RowChanges::default();
                 actions.iter().try_for_each(|action| self.alter_table(&mut table, action, &mut rows))?;
+                self.check_external(&table)?;
                 let cascade =
                     actions.iter().any(|action| matches!(action, Alteration::DropColumn { cascade: true, .. }));
                 return self.reshape(tag, old.clone(), table, &rows, cascade);

@@ -68,6 +68,7 @@ impl Binder<'_> {
         self.note_hints(Some(&old), &new);
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
+        crate::refusal::refuse(is_rewritten && old.external.is_some(), "rewriting an external table")?;
         let mut copy = None;
         if is_rewritten {
             for partition in &mut new.partitioning.partitions {

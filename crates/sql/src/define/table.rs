@@ -7,7 +7,7 @@ use model::catalog::{
     Bounds, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound, Relation, Table, TableColumn,
 };
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use super::keys::distribution_for_keys;
 use super::sequence::clauses_of;
@@ -170,15 +170,15 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
-        let mut table = Table {
-            id: self.fresh_object(),
+    pub(super) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
+        Table {
+            id,
             name,
-            partitioning: Partitioning::single(StorageId(self.environment.fresh_id())),
+            partitioning: Partitioning::single(storage),
             columns: Vec::new(),
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
-            segments: self.environment.new_table_segments(),
+            segments: 1,
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),
@@ -186,7 +186,13 @@ impl Binder<'_> {
             foreign_keys: Vec::new(),
             sequences: Vec::new(),
             has_default_distribution: false,
-        };
+            external: None,
+        }
+    }
+
+    pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
+        let mut table = Self::empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
+        table.segments = self.environment.new_table_segments();
         let mut constraints = Vec::new();
         for element in elements {
             match element {
@@ -283,7 +289,10 @@ impl Binder<'_> {
     /// partition takes the rest.
     fn partition_for_tests(&self, table: &mut Table) {
         let ranges = self.environment.new_table_partitions() - 1;
-        let key = table.columns.first().filter(|column| ranges > 0 && matches!(column.ty, Type::Int4 | Type::Int8));
+        let key = table
+            .columns
+            .first()
+            .filter(|column| ranges > 0 && table.external.is_none() && matches!(column.ty, Type::Int4 | Type::Int8));
         let Some(key) = key else { return };
         let bound = |power| vec![RangeBound::Value(Value::Int(4i128.pow(power)))];
         table.partitioning.key = vec![key.number];

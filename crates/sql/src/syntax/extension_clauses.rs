@@ -9,5 +9,6 @@ pub(super) struct Extensions {
     /// Present if ALTER TABLE sets the distribution or REORGANIZE.
     pub reorganize: Option<bool>,
     pub partition_by: Option<PartitionBy>,
+    pub fills_missing_fields: bool,
     pub rejects: Option<RejectClause>,
 }

@@ -7,6 +7,7 @@ mod comments;
 mod constraints;
 mod database;
 mod definitions;
+mod external;
 mod indexes;
 mod names;
 mod object_names;
@@ -36,6 +37,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     indexes::MODULE,
     object_names::MODULE,
     partitions::MODULE,
+    external::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,
