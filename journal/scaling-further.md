@@ -1,8 +1,83 @@
 # Where a query's time goes on 192 segments
 
-This follows [small motions](small-motions.md), which gained little.
+## The problem
 
-## The table broadcast
+On one machine, 48 hosts had 52 to 67% of the efficiency of 6, and [collectors](small-motions.md) had gained little. So this time I counted first:
+each query by itself, its processor time on one segment at both sizes, and every frame on the wire by its kind. With perfect scaling the two sizes would cost the same.
 
-A dimension's join table is built once, on one segment, and [sent packed](../crates/executor/src/operators/join/packed/mod.rs). On 32 cores, 48 hosts with 480 million
-events of `kestrel` answered 28,081 queries an hour without it, and 31,718 and 33,972 with it.
+Two models are used here. The *full* one is `scale.py`'s default, on 32 quiet cores. The *small* one has a quarter of its rows, on 10 cores of a busy machine, where the same
+run varies by a tenth or more. Unless a line says otherwise, each figure is one run.
+
+- **A short query scales already.** It costs a segment 1 to 3 ms and three messages at either size. Plans, set-up and hubs are not the gap, so I built neither cached plans nor jobs for each host.
+- **Dimensions were about half of it.** In the small model, `revenue_rollup` cost 3.3 ms a segment on 6 hosts and 6.6 on 48, where it moved its facts instead of broadcasting the shippers.
+- **Relayed rows were most of the rest.** They are sent twice, and on the full model a megabyte sent costs the kernel about 3 ms.
+- **Every wake-up is cold.** The sockets' threads took 15% of the time on 6 hosts and 29% on 48, two thirds of it outside the kernel, spread evenly over their code.
+- **A sixth of the messages were greetings and their consequences.** A motion that had waited 3 s greeted its receivers, and so bypassed its collector. Under load most motions wait that long.
+- **The idle purge ran between heavy queries**, which come seconds apart on 48 hosts. The next one faulted the same pages in again, at up to 5 µs each.
+
+## What was built
+
+**A [packed table](../crates/executor/src/operators/join/packed/mod.rs).** One segment builds a dimension's join table, and the others copy it: a bit for each key, and a byte or two for each row.
+Spark broadcasts a built relation in the same way. On the full model, `kestrel` on 48 hosts gave 28,081 queries an hour with the rule off, and 31,718 and 33,972 with it on.
+
+| Milliseconds on a segment, small model | 6 hosts, off | on | 48 hosts, off | on |
+| --- | ---: | ---: | ---: | ---: |
+| `revenue_rollup` | 3.3 | 2.5 | 6.7 | 3.1 |
+| `dozen_joins` | 9.1 | 7.0 | 16.2 | 11.6 |
+| `history_by_industry` | 10.7 | 9.8 | 16.3 | 11.4 |
+| `customer_reach` | 6.0 | 4.9 | 9.7 | 7.8 |
+| `on_time_by_route` | 3.0 | 2.4 | 3.4 | 2.6 |
+
+It helps 6 hosts too, so it raises the speed more than the efficiency. Text columns then came to share a lane, and small codes to be sent in fewer bits, which took `revenue_rollup` from 292 kB a segment to 165.
+
+The alternative was a copy of each dimension on every segment, stamped with its commit. I reasoned it through and did not build it. It saves only the copying, which I put at 4% of the close. Against that, it needs
+a budget and eviction, an agreement before each join, and a planner that guesses whether a table will stay unchanged. And it cannot hold a filter or a join beneath the build side, as a packed table does.
+
+**A large filter goes up the tree as positions**, since one segment has set few of its bits. With that, and with duplicates dropped more readily before a relayed semi join, `unbilled_deliveries` sends 1,470 kB a segment instead of 2,680.
+
+**A motion greets after a second of work**, or 30 s of waiting. **The purge waits** while queries keep coming, for up to two minutes. These two were not measured alone.
+
+**The release build is optimised as a whole.** Cold code costs by the pages and calls that it touches. With `lto = "fat"` and one codegen unit, a query of the small model's close on 48 hosts took
+4.4 and 4.4 ms a segment, against 5.1 and 5.3, in alternating runs. On 4 hosts it took 10 and 15% less. `caps.py` passed its hogs that must be refused, so unwinding from an allocation still works.
+
+## Tried, and not kept
+
+These are closes of 200 queries on the full model's 48 hosts, in this order. The last four lie within the spread of the first.
+
+| | Queries an hour | Milliseconds on a segment |
+| --- | ---: | ---: |
+| As it is | 33,972; 31,718 | 17.5; 18.5 |
+| No mirror reads | 34,140 | 17.4 |
+| Twice the motion buffer | 35,653 | 16.7 |
+| 8 clients instead of 40 | 32,575 | 18.2 |
+| One worker for each segment | 33,782 | 17.6 |
+
+Cutting integers to the bit on loopback, as is done between machines, sent 40% fewer bytes for the same processor time in the small model.
+
+Two designs were only reckoned. **A relay that forwards pieces unopened** would save its sort, about 12 of `rebate_threshold`'s 150 ms, and give some of that back in short runs.
+**Sending a large motion directly** saves the second leg, about 7 ns a byte, but costs 191 small messages and their credit for each buffer, about 5.
+
+## The floor
+
+[docs/scale.md](../docs/scale.md) has each query's cost on the full model. For `kestrel` the close cost a segment 12.1 ms a query on 6 hosts, and 17.5 on 48. An efficiency of 90% allows 13.4. I divide the 5.4 ms between them as follows. The last three lines are apportioned from the queries' plans.
+
+| | ms | Could it go? |
+| --- | ---: | --- |
+| The same work is slower among 192 processes: `dwell_time` moves no rows, and costs 16% more | 1.6 | Not on one machine |
+| The writer, its auditor and idling, which go by the second while queries are eleven times rarer | 0.8 | Some of the idling |
+| The second leg of large motions | about 1.6 | Only with fewer, larger processes, or memory shared within a host |
+| Dimensions: the tables' bytes, and the 4.8 million consignees, which are still redistributed | about 0.9 | Part has gone since |
+| Large filters | about 0.5 | Half has gone since |
+
+The first two alone leave 83%. So **I do not think that 90% can be reached on this model** while each copy is a process of its own. Part of the first is the model's: on 48 machines no host would share its caches with 47 others.
+
+## What I got wrong
+
+I first forced a table of 20 million rows with no estimate of its size. The rows that waited on the head took all that the query could borrow, the table was refused, and the fallback broadcast the rows: 30 s, where
+redistributing took 0.4. Now those rows spill after 12 MiB, and admission promises each segment the table's bytes. The fallback is still that slow when it happens, as it does if a column has far more words than its statistics say.
+
+## Not done
+
+- Packed tables for sparse, composite or text keys, for long text, and beyond 48 MB. 200 million consignees are redistributed.
+- One segment packs a table alone, and sends it to 26 others. That wait has not been measured on separate machines.
+- The leader still calls every primary to prepare a commit, and every copy to tell it.
