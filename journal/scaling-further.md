@@ -37,9 +37,6 @@ a budget and eviction, an agreement before each join, and a planner that guesses
 
 **A motion greets after a second of work**, or 30 s of waiting. **The purge waits** while queries keep coming, for up to two minutes. These two were not measured alone.
 
-**The release build is optimised as a whole.** Cold code costs by the pages and calls that it touches. With `lto = "fat"` and one codegen unit, a query of the small model's close on 48 hosts took
-4.4 and 4.4 ms a segment, against 5.1 and 5.3, in alternating runs. On 4 hosts it took 10 and 15% less. `caps.py` passed its hogs that must be refused, so unwinding from an allocation still works.
-
 ## Tried, and not kept
 
 These are closes of 200 queries on the full model's 48 hosts, in this order. The last four lie within the spread of the first.
@@ -53,6 +50,14 @@ These are closes of 200 queries on the full model's 48 hosts, in this order. The
 | One worker for each segment | 33,782 | 17.6 |
 
 Cutting integers to the bit on loopback, as is done between machines, sent 40% fewer bytes for the same processor time in the small model.
+
+**Optimising the release build as a whole** was the largest gain after packed tables, since cold code costs by the pages and calls that it touches. With `lto = "fat"` and one codegen unit, a query of the small
+model's close on 48 hosts took 4.4 and 4.4 ms a segment, against 5.1 and 5.3, in alternating runs. On 4 hosts it took 10 and 15% less. The cap held for the 33 hogs of `caps.py` that were tried of those that may be refused.
+But that build took 16 minutes on a busy machine, so it is not the default:
+
+```sh
+CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release
+```
 
 Two designs were only reckoned. **A relay that forwards pieces unopened** would save its sort, about 12 of `rebate_threshold`'s 150 ms, and give some of that back in short runs.
 **Sending a large motion directly** saves the second leg, about 7 ns a byte, but costs 191 small messages and their credit for each buffer, about 5.
