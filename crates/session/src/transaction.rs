@@ -126,6 +126,19 @@ impl Transaction {
         self.writer.as_ref().map(leader::Transaction::locks).unwrap_or_default()
     }
 
+    /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already.
+    pub(crate) fn check_may_lock_rows(&self) -> Result<()> {
+        if self.read_only {
+            let message = "cannot execute SELECT FOR UPDATE in a read-only transaction";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        if self.has_fixed_snapshot() {
+            let refusal = SqlError::unsupported("FOR UPDATE or FOR SHARE under REPEATABLE READ");
+            return Err(refusal.hint("Begin the transaction with LOCK TABLE ... IN EXCLUSIVE MODE instead."));
+        }
+        Ok(())
+    }
+
     /// What a statement that starts now must see. The first fixes the snapshot of REPEATABLE READ, unless it is LOCK
     /// TABLE, whose purpose is that the snapshot be taken after the wait.
     pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
@@ -138,15 +151,24 @@ impl Transaction {
     }
 
     pub(crate) async fn view(&self) -> Result<ReadView> {
-        let is_fresh = self.snapshot.is_none();
+        self.view_at(self.snapshot.as_ref()).await
+    }
+
+    /// All that has been committed, whatever the isolation level, and the transaction's own work.
+    pub(crate) async fn latest_view(&self) -> Result<ReadView> {
+        self.view_at(None).await
+    }
+
+    async fn view_at(&self, fixed: Option<&Snapshot>) -> Result<ReadView> {
+        let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
-        let committed = match &self.snapshot {
+        let committed = match fixed {
             Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
-        let snapshot = self.snapshot.clone().unwrap_or(latest);
+        let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = committed.with(&self.work.catalog)?;
         Ok(ReadView {
@@ -254,7 +276,8 @@ impl Transaction {
             None if self.work.catalog.is_empty() => return Ok(()),
             None => self.leader.begin().await?,
         };
-        let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
+        let Work { statements, changed_rows, catalog, memory: _memory, unconfirmed: _ } =
+            Arc::unwrap_or_clone(self.work);
         changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
         writer
             .commit(Changes { writes: statements, storages: changed_rows.into_keys().flatten().collect(), catalog })
