@@ -36,6 +36,14 @@ PostgreSQL's scanner, and give each expression to the SQL parser.
 - Trying a constant call of a recursive function, in a branch that was not taken, recursed until the stack's limit.
 - CASE computes a branch for all rows when that is cheaper, and retries if that fails. A user's function can loop for ever on the other rows, so that is now off beside one.
 
+An independent review then found three ways to store wrong data, none of which the scripts had reached:
+
+- ADD CHECK bound its query apart from the statement, so the NULL that stands in for a call's result stayed there, and every row passed.
+- A function is VOLATILE unless it says otherwise, and then sees its statement's own writes. `INSERT INTO t SELECT next_id() ...` stored 1, 1, 1 for 1, 2, 3. The guard was only on interpreted calls.
+- ATTACH PARTITION took a materialized view.
+
+The stand-in also made `GROUP BY x % f()` fail, since one of the two calls had its result before the other. Equal calls now share one.
+
 ## Not done
 
 Nothing here was timed. PL/pgSQL for each row runs on one coordinator, so it does not scale; Greenplum runs it on the segments. That needs the interpreter's expressions compiled into the plan.

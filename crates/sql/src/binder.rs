@@ -46,6 +46,8 @@ pub struct Bound {
     pub dropped_at_commit: Option<ObjectId>,
     /// The table that it loads with COPY FREEZE, which must be new.
     pub frozen: Option<Arc<Table>>,
+    /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
+    pub has_volatile_reads: bool,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
 }
@@ -174,10 +176,12 @@ impl<'a> Binder<'a> {
             self.calls.variables = variables.clone();
         }
         if self.catalog.routines().next().is_some() {
-            self.calls.made_once = calls_made_once(command);
+            self.calls.made_once = calls_made_once(command, &self.catalog);
+            self.calls.are_made_first = self.environment.runs_calls();
             self.calls.results = parsed.results.iter().rev().cloned().collect();
         }
-        let statement = self.command(command)?;
+        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
+        self.check_volatile_reads()?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
         }
@@ -206,6 +210,7 @@ impl<'a> Binder<'a> {
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
+            has_volatile_reads: !self.calls.volatile_reads.is_empty(),
             call: self.calls.pending.map(Box::new),
         })
     }

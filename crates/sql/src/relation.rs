@@ -162,6 +162,7 @@ impl Binder<'_> {
             }
             Relation::Table(_) | Relation::Partition(_) => {
                 let table = self.catalog.table_of(relation).ok_or_else(changed_meanwhile)?;
+                self.calls.tables_read.extend(self.catalog.root_table(table.id).map(|root| root.id));
                 if table.materialized.as_ref().is_some_and(|it| !it.is_populated) && self.denial.is_none() {
                     let message = format!("materialized view \"{}\" has not been populated", table.name.name);
                     let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use dispatch::{Delivery, Fields, ReadView, UnconfirmedKeys};
 use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
-use monitor::TransactionStatus as Status;
 use plan::logical::Recent;
 use sql::{Assertion, Target};
 
@@ -38,7 +37,7 @@ impl Session {
             return Ok(false);
         };
         // A statement that is about to commit need check only once, if it can do so without holding others up.
-        let commits_next = self.status() == Status::Idle && !self.script_has_several && rows <= FEW_ROWS;
+        let commits_next = !self.is_in_block() && !self.script_has_several && rows <= FEW_ROWS;
         let has_lock = commits_next || !arbiters.is_empty();
         if has_lock {
             self.wait_for_lock(key_lock, LockMode::Modify).await?;

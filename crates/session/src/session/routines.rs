@@ -173,8 +173,17 @@ impl Session {
 
     /// The view for a statement whose calls have been made. A query keeps its own, as in PostgreSQL. A write must see
     /// what they wrote, or it might store rows in a table that they had emptied.
-    pub(super) async fn view_after_call(&mut self, statement: &Statement, view: ReadView) -> Result<ReadView> {
+    pub(super) async fn view_after_call(
+        &mut self,
+        statement: &Statement,
+        has_volatile_reads: bool,
+        view: ReadView,
+    ) -> Result<ReadView> {
         let has_written = !Arc::ptr_eq(&view.work, &self.open_transaction().work);
+        if has_written && has_volatile_reads {
+            return Err(SqlError::unsupported("calling a function that writes, beside a volatile query,")
+                .hint("Call the function in a statement of its own."));
+        }
         let Some(write) = write_of(statement).filter(|_| has_written) else { return Ok(view) };
         let after = self.open_transaction().view().await?;
         let views = |catalog| Catalog::relations(catalog).filter(|relation| relation.query().is_some());

@@ -76,9 +76,6 @@ impl Binder<'_> {
             return Err(wrong_kind(old.name(), "table"));
         }
         let new = match &old {
-            _ if kind != ObjectKind::Table && kind.noun() != old.noun() => {
-                return Err(wrong_kind(old.name(), kind.noun()));
-            }
             Relation::Table(old) => {
                 let mut table = Table::clone(old);
                 let mut rows = RowChanges::default();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use expr::{Coercion, Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Language, Routine};
+use model::catalog::{Language, Routine, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
@@ -74,7 +74,9 @@ impl Binder<'_> {
         let allows_subqueries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
         let Some(query) = self.inlinable(call)? else { return Ok(None) };
         let has_from = !matches!(&query.body, ast::Body::Select(select) if select.from.is_empty());
-        if has_from && !allows_subqueries {
+        // Such a call must see what earlier ones have written.
+        let needs_its_own_view = call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
+        if has_from && (!allows_subqueries || needs_its_own_view && self.calls.are_made_first) {
             return Ok(None);
         }
         let body = self.body(call, &query)?;
@@ -102,6 +104,18 @@ impl Binder<'_> {
             true => (plan, columns),
             false => (Logical::unit().join(JoinKind::Left, plan, Expr::TRUE), columns),
         }))
+    }
+
+    /// In PostgreSQL, a volatile function sees the rows that its statement has written so far.
+    pub fn check_volatile_reads(&self) -> Result<()> {
+        let is_written = |table| self.targets.iter().any(|target| target.root == table);
+        if self.calls.volatile_reads.iter().any(|&(table, is_first)| !is_first && is_written(table)) {
+            return Err(SqlError::unsupported(
+                "reading a table in a volatile function, while its caller writes that table",
+            )
+            .hint("Declare the function STABLE."));
+        }
+        Ok(())
     }
 
     /// Fails if a function that is one query could not be inlined.
@@ -146,19 +160,24 @@ impl Binder<'_> {
         let variables = Arc::new(Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn });
         let mut made_once = Default::default();
         if call.is_made_once && conditions.is_empty() {
-            once::in_query(query, &mut made_once);
+            made_once = once::calls_in_body(query, &self.catalog);
         }
         let outer = (
             std::mem::replace(&mut self.calls.variables, variables),
             std::mem::replace(&mut self.calls.made_once, made_once),
             std::mem::take(&mut self.views),
         );
+        let tables_before = self.calls.tables_read.len();
         self.calls.inlining.push(routine.id);
         let rows = self.apart(|binder| binder.query(query));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views) = outer;
 
         let mut rows = rows?;
+        if routine.volatility == Volatility::Volatile {
+            let tables = self.calls.tables_read[tables_before..].iter();
+            self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
+        }
         if rows.outputs.len() != call.callee.columns.len() {
             let counts = format!("{} columns, not {}", rows.outputs.len(), call.callee.columns.len());
             return Err(wrong_result(routine, format!("Its final statement returns {counts}.")));

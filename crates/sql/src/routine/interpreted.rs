@@ -16,14 +16,16 @@ use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
+use crate::syntax::Command;
 
 fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
     Expr::SystemFunctionCall { function: Box::new(SystemFunction { id, name: name.to_owned(), is_volatile }), args, ty }
 }
 
-fn failure(name: &str, error: &SqlError, ty: Type) -> Expr {
+fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
-    system_call(FunctionId::FAILURE, name, false, vec![text(error.state.as_str()), text(&error.message)], ty)
+    let args = vec![text(error.state.as_str()), text(&error.message)];
+    system_call(FunctionId::FAILURE, &routine.name.name, routine.volatility == Volatility::Volatile, args, ty)
 }
 
 fn for_each_row(Call { callee, arguments, .. }: Call) -> Expr {
@@ -37,7 +39,7 @@ fn for_each_row(Call { callee, arguments, .. }: Call) -> Expr {
 fn needs_constant_arguments(call: &Call) -> SqlError {
     SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
         "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
-         If it has effects, it must be the first item of FROM.",
+         If it has effects, it must be all of FROM, with no WHERE.",
     )
 }
 
@@ -46,7 +48,7 @@ impl Binder<'_> {
         let ty = call.callee.columns[0].1;
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty),
-            CallResult::Failed(error) => failure(&call.callee.routine.name.name, &error, ty),
+            CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies => for_each_row(call),
         })
     }
@@ -59,7 +61,7 @@ impl Binder<'_> {
                 let elements: Vec<_> = rows.iter().map(|row| row[0].clone()).collect();
                 Expr::Literal(expr::array_value(ty, &elements), ty)
             }
-            CallResult::Failed(error) => failure(&call.callee.routine.name.name, &error, ty),
+            CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies if self.recorder.is_some() && self.has_constant_arguments(&call) => Expr::null(ty),
             CallResult::Varies => return Err(needs_constant_arguments(&call)),
         };
@@ -81,7 +83,7 @@ impl Binder<'_> {
                 rows.iter().zip(1..).map(literals).collect()
             }
             CallResult::Failed(error) => {
-                condition = failure(&routine.name.name, &error, Type::Bool);
+                condition = failure(routine, &error, Type::Bool);
                 vec![types().map(Expr::null).collect()]
             }
             CallResult::Varies if self.recorder.is_some() => Vec::new(),
@@ -127,9 +129,22 @@ impl Binder<'_> {
 
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
-        if self.recorder.is_some() || !self.environment.runs_calls() || !self.has_constant_arguments(call) {
+        if self.recorder.is_some() || !self.calls.are_made_first || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
+        if call.is_made_once {
+            return self.next_result(call);
+        }
+        let id = call.callee.routine.id;
+        if let Some((.., result)) = self.calls.answered.iter().find(|it| it.0 == id && it.1 == call.arguments) {
+            return Ok(result.clone());
+        }
+        let result = self.next_result(call)?;
+        self.calls.answered.push((id, call.arguments.clone(), result.clone()));
+        Ok(result)
+    }
+
+    fn next_result(&mut self, call: &Call) -> Result<CallResult> {
         if let Some(result) = self.calls.results.pop() {
             return Ok(result);
         }
@@ -143,6 +158,15 @@ impl Binder<'_> {
             self.deferred = deferred;
         }
         Ok(CallResult::Rows(Arc::default()))
+    }
+
+    /// Binding may have failed only because the pending call has no result yet. If it is safe to make that call knowing
+    /// nothing of the statement, returns a query to stand for the statement meanwhile.
+    pub fn stand_in_for(&self, command: &Command) -> Option<Statement> {
+        let call = self.calls.pending.as_ref().filter(|call| !call.is_made_once && self.denial.is_none())?;
+        let only_reads = matches!(command, Command::Query(query) if query.with.is_none());
+        (only_reads || call.callee.routine.volatility != Volatility::Volatile)
+            .then(|| Statement::Query(call.arguments.clone()))
     }
 
     pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {

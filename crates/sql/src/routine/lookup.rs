@@ -160,7 +160,9 @@ fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result
 
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
-    let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(Expr::ty).collect() } else { Vec::new() };
+    // No built-in function takes a varchar, though one is passed for a text as it is.
+    let parameter = |arg: &Expr| if matches!(arg.ty(), Type::Varchar(_)) { Type::Text } else { arg.ty() };
+    let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(parameter).collect() } else { Vec::new() };
     let pairs = || types.iter().zip(&taken);
     if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count()
         == types.len()

@@ -2,67 +2,111 @@
 
 use std::collections::HashSet;
 
-use crate::syntax::ast::{Body, Expr, FromItem, FromSource, Query, WriteAction};
+use model::catalog::Catalog;
+
+use crate::set_functions::returns_set;
+use crate::syntax::ast::{Body, Expr, FromItem, FromSource, Literal, Query, WriteAction};
 use crate::syntax::{Command, CreateTable, TableContent};
 
 type Names = HashSet<*const u8>;
 
 /// Gives the addresses of their names.
-pub(crate) fn calls_made_once(command: &Command) -> Names {
-    let mut found = Names::new();
+pub(crate) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
     match command {
         Command::Query(query)
         | Command::CreateTable(CreateTable { content: TableContent::Query { query, with_data: true, .. }, .. }) => {
-            in_query(query, &mut found);
+            calls_in_body(query, catalog)
         }
-        Command::Write(write) => {
-            if let WriteAction::Insert { rows: Some(query), .. } = &write.action {
-                in_query(query, &mut found);
-            }
+        Command::Write(write) if let WriteAction::Insert { rows: Some(query), .. } = &write.action => {
+            calls_in_body(query, catalog)
         }
-        Command::Call(call) => call.args.iter().for_each(|arg| in_expr(arg, &mut found)),
-        Command::Explain { command, analyze: true, .. } => return calls_made_once(command),
-        _ => {}
-    }
-    found
-}
-
-pub(super) fn in_query(query: &Query, found: &mut Names) {
-    if query.ordering.limit.is_some() {
-        return;
-    }
-    match &query.body {
-        Body::Values(rows) => rows.iter().flatten().for_each(|value| in_expr(value, found)),
-        Body::Select(select) => match select.from.as_slice() {
-            [] if select.condition.is_none() && select.having.is_none() && select.group_by.is_empty() => {
-                select.outputs.iter().for_each(|output| in_expr(&output.expr, found));
-            }
-            [] => {}
-            [first, ..] => in_item(first, found),
-        },
-        Body::SetOperations(..) | Body::Write(_) => {}
+        Command::Call(call) => {
+            let mut search = Search { catalog, found: Names::new() };
+            call.args.iter().for_each(|arg| search.expr(arg));
+            search.found
+        }
+        Command::Explain { command, analyze: true, .. } => calls_made_once(command, catalog),
+        _ => Names::new(),
     }
 }
 
-fn in_item(item: &FromItem, found: &mut Names) {
-    match &item.source {
-        FromSource::Function { name, args, .. } => {
-            found.insert(name.as_ptr());
-            args.iter().for_each(|arg| in_expr(arg, found));
+/// The same for a query that is itself run once.
+pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> Names {
+    let mut search = Search { catalog, found: Names::new() };
+    search.query(query);
+    search.found
+}
+
+struct Search<'a> {
+    catalog: &'a Catalog,
+    found: Names,
+}
+
+impl Search<'_> {
+    fn query(&mut self, query: &Query) {
+        if query.ordering.limit.is_some() {
+            return;
         }
-        FromSource::Join(join) => in_item(&join.left, found),
-        _ => {}
+        match &query.body {
+            Body::Values(rows) => rows.iter().flatten().for_each(|value| self.expr(value)),
+            // A condition may be known to be false, and a join's other side to be empty, before anything is called.
+            Body::Select(select) if select.condition.is_none() && select.having.is_none() => match &select.from[..] {
+                [] if select.group_by.is_empty() => {
+                    let outputs = || select.outputs.iter().map(|output| &output.expr);
+                    let sets: Vec<_> = outputs().flat_map(|output| self.sets_in(output)).collect();
+                    // What stands beside a set is computed for each of its rows.
+                    let once = if sets.is_empty() { outputs().collect() } else { sets };
+                    once.into_iter().for_each(|expr| self.expr(expr));
+                }
+                [FromItem { source: FromSource::Function { name, args, .. }, .. }] => {
+                    self.found.insert(name.as_ptr());
+                    args.iter().for_each(|arg| self.expr(arg));
+                }
+                _ => {}
+            },
+            Body::Select(_) | Body::SetOperations(..) | Body::Write(_) => {}
+        }
+    }
+
+    fn expr(&mut self, expr: &Expr) {
+        match expr {
+            Expr::Call(call) if call.filter.is_none() => _ = self.found.insert(call.name.as_ptr()),
+            Expr::Subquery(query) => self.query(query),
+            _ => {}
+        }
+        always_evaluated(expr).into_iter().for_each(|operand| self.expr(operand));
+    }
+
+    /// The innermost calls that may return sets.
+    fn sets_in<'e>(&self, expr: &'e Expr) -> Vec<&'e Expr> {
+        let inner: Vec<_> = operands(expr).into_iter().flat_map(|operand| self.sets_in(operand)).collect();
+        let is_set = |name: &str| {
+            let own_name = name.rsplit('.').next().unwrap_or(name);
+            returns_set(own_name) || self.catalog.routines_named(own_name).any(|routine| routine.returns_set)
+        };
+        if inner.is_empty() && matches!(expr, Expr::Call(call) if is_set(&call.name)) { vec![expr] } else { inner }
     }
 }
 
-/// Descends only into the operands that are always evaluated.
-fn in_expr(expr: &Expr, found: &mut Names) {
-    let operands: Vec<&Expr> = match expr {
-        Expr::Call(call) if call.filter.is_none() => {
-            found.insert(call.name.as_ptr());
-            call.args.iter().take(if call.name == "coalesce" { 1 } else { usize::MAX }).collect()
-        }
-        Expr::Subquery(query) => return in_query(query, found),
+/// PostgreSQL's planner drops the other operands of a constant that decides the result.
+fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
+    let mut operands = operands(expr);
+    let kept = match expr {
+        Expr::Infix(..) if operands.iter().any(|operand| matches!(operand, Expr::Literal(Literal::Null))) => 0,
+        Expr::And(_) | Expr::Or(_) if operands.iter().any(|operand| matches!(operand, Expr::Literal(_))) => 0,
+        Expr::And(_) | Expr::Or(_) => 1,
+        Expr::Call(call) if call.filter.is_some() => 0,
+        Expr::Call(call) if call.name == "coalesce" => 1,
+        _ => operands.len(),
+    };
+    operands.truncate(kept);
+    operands
+}
+
+/// Those of the common forms. Of a CASE, only what comes first.
+fn operands(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Call(call) => call.args.iter().collect(),
         Expr::Cast(operand, _) | Expr::Prefix(_, operand) | Expr::Not(operand) | Expr::NamedArgument(_, operand) => {
             vec![operand]
         }
@@ -70,12 +114,10 @@ fn in_expr(expr: &Expr, found: &mut Names) {
             vec![operand]
         }
         Expr::Infix(left, _, right) | Expr::IsDistinct { left, right, .. } => vec![left, right],
-        Expr::Array(items) => items.iter().collect(),
-        Expr::And(operands) | Expr::Or(operands) => operands.iter().take(1).collect(),
+        Expr::Array(items) | Expr::And(items) | Expr::Or(items) => items.iter().collect(),
         Expr::Case { operand, branches, .. } => {
             operand.as_deref().into_iter().chain(branches.first().map(|(when, _)| when)).collect()
         }
         _ => Vec::new(),
-    };
-    operands.into_iter().for_each(|operand| in_expr(operand, found));
+    }
 }

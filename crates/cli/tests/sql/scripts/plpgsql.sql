@@ -253,3 +253,40 @@ CALL double_booked();
 SELECT sum(units) FROM stock;
 ALTER TABLE stock ALTER units TYPE bigint USING collatz(units + 6);
 SELECT sum(units) FROM stock;
+
+-- Calls whose results are needed while the statement is bound.
+CREATE FUNCTION most() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 3; END';
+CREATE TABLE bounded (x int) DISTRIBUTED BY (x);
+INSERT INTO bounded VALUES (2), (50);
+ALTER TABLE bounded ADD CHECK (x < most());
+ALTER TABLE bounded ADD CONSTRAINT low CHECK (x < most()) NOT VALID;
+ALTER TABLE bounded VALIDATE CONSTRAINT low;
+SELECT i % most(), count(*) FROM generate_series(1, 20) i GROUP BY i % most();
+SELECT DISTINCT i / most() FROM generate_series(1, 20) i ORDER BY i / most();
+SELECT sum(i) OVER (ORDER BY i ROWS most() PRECEDING) FROM generate_series(1, 6) i ORDER BY i;
+SELECT most(), missing FROM bounded;
+-- A volatile function sees what its statement has written.
+CREATE TABLE numbered (id int, n int) DISTRIBUTED BY (id);
+CREATE FUNCTION next_id() RETURNS int LANGUAGE sql AS 'SELECT coalesce(max(id), 0) + 1 FROM numbered';
+CREATE FUNCTION add_one() RETURNS int LANGUAGE sql AS 'INSERT INTO numbered VALUES (next_id(), 0) RETURNING id';
+INSERT INTO numbered VALUES (next_id(), 1);
+SELECT add_one(), next_id();
+-- expect: 0A000
+INSERT INTO numbered SELECT next_id(), i FROM generate_series(1, 3) i;
+-- expect: 0A000
+INSERT INTO numbered VALUES (next_id(), 1), (next_id(), 2);
+-- expect: 0A000
+INSERT INTO numbered SELECT next_id(), generate_series(1, 3);
+-- expect: 0A000
+SELECT add_one(), (SELECT max(next_id()) FROM generate_series(1, 2));
+-- expect: 0A000
+SELECT add_one(), generate_series(1, 3);
+SELECT * FROM add_one() WHERE false;
+SELECT * FROM numbered;
+CREATE FUNCTION complain() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
+SELECT count(*) FROM (SELECT complain() FROM generate_series(1, 2)) q;
+SELECT count(*) FROM generate_series(1, 2) LEFT JOIN complain() ON true;
+CREATE FUNCTION upper(varchar) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$;
+SELECT upper('a'::varchar), upper('a'::text);
+CREATE MATERIALIZED VIEW like_stock AS SELECT * FROM stock WHERE false;
+ALTER TABLE stock ATTACH PARTITION like_stock FOR VALUES IN (9);

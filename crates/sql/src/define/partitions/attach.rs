@@ -148,6 +148,9 @@ impl Binder<'_> {
         if self.catalog.partition(table.id).is_some() {
             return Err(wrong_object(format!("\"{}\" is already a partition", table.name.name)));
         }
+        if table.materialized.is_some() {
+            return Err(wrong_object(format!("\"{}\" is not a table", table.name.name)));
+        }
         if table.id == root.id {
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, "circular inheritance not allowed"));
         }
