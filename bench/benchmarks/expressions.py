@@ -3,6 +3,7 @@
 
 The expressions are in expressions.txt. A condition is counted, a text has its bytes added up, and anything else has its maximum
 taken. A second query, which is not timed, compares more of the two engines' values. Times include reading the columns.
+With `--cases shapes.txt` it times whole queries of many shapes instead.
 
 The cluster must be running on this machine, with the workload loaded and nothing else to do.
 """
@@ -61,6 +62,7 @@ def main():
     add("--ledgerline", default=servers.RELEASE_BUILD, help="the program")
     add("--rows", type=int, default=1_000_000)
     add("--seed", type=int, default=1)
+    add("--cases", default="expressions.txt", help="a file beside this script")
     add("--only", default="", help="a pattern for the names to run")
     add("--runs", type=int, default=2, help="the quickest counts")
     add("--cache", type=Path, default=Path(gettempdir()) / "closebench", help="where references are kept")
@@ -70,11 +72,11 @@ def main():
     ours = psycopg.connect(cluster.dsn, autocommit=True, prepare_threshold=None)
     theirs = closebench.open_duckdb(closebench.reference(args))
     results = []
-    for name, our_sql, their_sql in cases(Path(__file__).with_suffix(".txt")):
+    for name, our_sql, their_sql in cases(Path(__file__).parent / args.cases):
         if not re.search(args.only, name):
             continue
         kind = "query"
-        if not our_sql.startswith("SELECT"):
+        if not our_sql.startswith(("SELECT", "WITH")):
             [column] = ours.execute(f"SELECT {our_sql} FROM parcel_event LIMIT 0").description
             kind = column.type_display
         our_timed, our_check = queries(our_sql, kind, "octet_length")
