@@ -64,6 +64,17 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
     check_size(array.len())
 }
 
+/// Adds an element to an array of integers, dates, times or narrow decimals, as [`push`] would. It must be in range.
+#[inline]
+pub(crate) fn push_units(units: Option<i64>, layout: Layout, array: &mut Vec<u8>) {
+    let Some(units) = units else { return array.push(ABSENT) };
+    let width = integer_width(layout);
+    let mut element = [PRESENT; 9];
+    element[1..].copy_from_slice(&(units << (64 - 8 * width) ^ i64::MIN).to_be_bytes());
+    array.extend_from_slice(&element);
+    array.truncate(array.len() - (8 - width));
+}
+
 /// Adds an element to an array of text. No text has a zero to escape.
 #[inline]
 pub(crate) fn push_text(text: &str, array: &mut Vec<u8>) -> Result<()> {

@@ -7,7 +7,7 @@ use model::{Rule, Rules, Type, Value};
 
 use crate::context::Clock;
 use crate::eval::constant_value;
-use crate::functions::resolved;
+use crate::functions::{Meaning, resolved};
 use crate::typing::bare_operand;
 use crate::{CompareOp, Context, Expr, is_lossless_cast, periods};
 
@@ -62,6 +62,17 @@ fn folded(expr: &Expr, clock: &Clock) -> Option<Expr> {
     }
 }
 
+/// The `x` of `round(x::numeric, 2)`, which is how PostgreSQL has one round a float.
+fn rounded_float(expr: &Expr) -> Option<&Expr> {
+    let Expr::Call { args, ty: Type::Decimal { .. }, .. } = expr else { return None };
+    let ([Expr::Cast { input, to: Type::Numeric, .. }]
+    | [Expr::Cast { input, to: Type::Numeric, .. }, Expr::Literal(Value::Int(0..), _)]) = &args[..]
+    else {
+        return None;
+    };
+    (input.ty() == Type::Float8 && expr.meaning() == Some(Meaning::Rounding)).then_some(input)
+}
+
 /// Simplifies one node, whose children are simple already.
 fn rewrite(expr: Expr, clock: &Clock) -> Expr {
     let ty = expr.ty();
@@ -86,6 +97,11 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
                 && rules.try_fire(Rule::NullPropagation) =>
         {
             Expr::null(ty)
+        }
+        _ if let Some(float) = rounded_float(&expr)
+            && rules.try_fire(Rule::RoundedFloatCast) =>
+        {
+            Expr::Cast { input: Box::new(float.clone()), to: ty, explicit: true }
         }
         Expr::Compare(op, left, right)
             if (is_null(&left) || is_null(&right))

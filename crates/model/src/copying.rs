@@ -231,6 +231,7 @@ pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
         DataType::Float64 => Arc::new(join_values::<Float64Type>(runs, rows, AsArray::as_primitive)),
         DataType::Decimal128(..) => Arc::new(join_values::<Decimal128Type>(runs, rows, AsArray::as_primitive)),
         DataType::Utf8 => join_strings::<Utf8Type>(runs, rows)?,
+        DataType::Binary => join_strings::<BinaryType>(runs, rows)?,
         _ => {
             let slices: Vec<_> = runs.iter().map(|(array, run)| array.slice(run.start, run.len())).collect();
             compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?

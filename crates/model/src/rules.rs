@@ -36,6 +36,8 @@ pub enum Rule {
     CastUnwrapping,
     /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
     PeriodToRange,
+    /// Casts a float straight to the places that it is about to be rounded to.
+    RoundedFloatCast,
 
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
@@ -102,6 +104,8 @@ pub enum Rule {
     ValuesFolding,
     /// Drops a join that changes no rows and whose columns nothing uses.
     JoinElimination,
+    /// Computes a grouping key that is a function of the other keys for each group, instead of for each row.
+    DependentKeyElimination,
     /// Runs a slow statement again without the joins that small queries beside it show to have an empty input.
     EmptinessProbes,
     /// Reads a segment's mirror when its primary's host is busier, or its primary does not answer.
@@ -174,8 +178,14 @@ pub enum Rule {
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
+    /// Computes an expression that can fail only for the rows that a top-N keeps of a large table.
+    FallibleProjectionAfterLimit,
+    /// Finds the few groups that a limit keeps first, and computes costly aggregates for only those.
+    AggregatesAfterLimit,
     /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
     LateMaterialization,
+    /// Computes short results from a long text where it is scanned, so that the text need not move.
+    EarlyTextEvaluation,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.

@@ -59,8 +59,17 @@ impl Numeric {
 
     /// The value at a scale of 38, which orders and equates as SQL does. It also takes the bits beneath a NULL.
     pub fn comparable(self) -> i256 {
-        let shift = 38_u32.saturating_sub(self.scale.into());
-        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(10i128.pow(shift)))
+        /// For each scale, what brings it to 38.
+        const FACTORS: [i128; 39] = {
+            let mut factors = [1; 39];
+            let mut scale = 38;
+            while scale > 0 {
+                factors[scale - 1] = factors[scale] * 10;
+                scale -= 1;
+            }
+            factors
+        };
+        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(FACTORS[usize::from(self.scale.min(38))]))
     }
 
     /// The same value without trailing zeros after the point.

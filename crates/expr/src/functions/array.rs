@@ -1,17 +1,21 @@
 //! Functions of arrays. Where one has an [`ANY_ARRAY`], its [`ANY`]s are elements, and `typing` has made all agree.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
+use arrow::array::{Array, ArrayRef, BinaryArray};
+use arrow::buffer::OffsetBuffer;
 use hashbrown::HashSet;
 use model::Type::{Bool, Bytea, Int4, Int8, Text};
-use model::{Result, Type};
+use model::{Layout, Result, Type};
 
-use super::call::Row;
+use super::call::{Call, Row};
 use super::string::Needle;
 use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
 use crate::value_formats::text;
+use crate::vector::Datum;
 use crate::vector::cell::{Cell, Written, append, check_size};
 use crate::{CompareOp, Expr};
 
@@ -19,6 +23,7 @@ pub const FUNCTIONS: &[Overload] = &[
     making(writer("array", &[ANY], ANY, |r, out| {
         (0..r.count()).try_for_each(|at| array::push(r.cell(at), r.ty(0), out)).and(WRITTEN)
     }))
+    .kernel(arrays_of_integers)
     .means(Meaning::ArrayOfArguments)
     .variadic()
     .sees_nulls(),
@@ -129,6 +134,25 @@ fn bounds(r: Row) -> Option<(i64, i64)> {
     let lower = r.ty(0).lower_bound();
     let length = elements(r, 0).count() as i64;
     (r.int_or(1, 1) == 1 && (length > 0 || lower == 0)).then_some((lower, lower + length - 1))
+}
+
+fn arrays_of_integers(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let element = call.argument_types[0];
+    let layout = Some(element.layout()).filter(|layout| matches!(layout, Layout::I16 | Layout::I32 | Layout::I64))?;
+    let views = call.argument_types.iter().all(|ty| *ty == element).then(|| call.views(args))?;
+    let rows = args.iter().map(|arg| arg.array().len()).max()?;
+    let most_bytes = rows * args.len() * (1 + layout.width()?);
+    check_size(most_bytes).ok()?;
+    let mut bytes = Vec::with_capacity(most_bytes + size_of::<i64>());
+    let mut ends = Vec::with_capacity(rows + 1);
+    ends.push(0);
+    for row in 0..rows {
+        views
+            .iter()
+            .for_each(|view| array::push_units((!view.is_null(row)).then(|| view.int(row)), layout, &mut bytes));
+        ends.push(bytes.len() as i32);
+    }
+    Some(Arc::new(BinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), None)))
 }
 
 fn subscript(r: Row<'_>) -> Result<Cell<'_>> {

@@ -50,7 +50,7 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("to_hex", &[Int4], Text, |r| ok(format!("{:x}", r.int(0) as i32))).infallible(),
     function("to_hex", &[Int8], Text, |r| ok(format!("{:x}", r.int(0)))).infallible(),
-    writer("md5", &[Text], Text, md5).infallible(),
+    writer("md5", &[Text], Text, md5).infallible().means(super::Meaning::Excerpt),
     writer("md5", &[Bytea], Text, md5).infallible(),
     function("sha224", &[Bytea], Bytea, |r| ok(Sha224::digest(r.bytes(0)).to_vec())).infallible(),
     function("sha256", &[Bytea], Bytea, |r| ok(Sha256::digest(r.bytes(0)).to_vec())).infallible(),

@@ -1,6 +1,7 @@
 //! What casts compute. Which of them are allowed where is the business of `typing`.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Interval, Layout, Numeric, Result, Type};
 
 use super::call::{Call, Row};
@@ -162,6 +163,11 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let to = call.ty;
     match (from, to) {
         (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
+        (Type::Float8, Type::Decimal { precision, scale })
+            if let Some(units) = nearest_units(arg, precision, scale) =>
+        {
+            resize(&Datum::rows(units), to.layout())
+        }
         (Type::Float4 | Type::Float8, Type::Numeric | Type::Decimal { .. }) => by_numerics(call, args, |args, row| {
             digits::from_float(args[0].float(row), trusted_digits(from), fixed_scale_of(to))
         }),
@@ -175,7 +181,9 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         }),
         (Type::Bool, Type::Text) => {
             let truths = arg.array().as_boolean();
-            build_text(args, |row, results| results.push_text(if truths.value(row) { "true" } else { "false" }))
+            let keys = UInt32Array::new(truths.values().iter().map(u32::from).collect(), truths.nulls().cloned());
+            let words = DictionaryValues::new(&StringArray::from(vec!["false", "true"]));
+            TextDictionary::new(keys, &words).ok().map(TextDictionary::into_array)
         }
         (Type::Bool, Type::Int4) => {
             let truths = arg.array().as_boolean();
@@ -212,6 +220,25 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => Some(arg.array().clone()),
         _ => None,
     }
+}
+
+/// Rounds doubles to a decimal's units. Keeping 15 digits first, as PostgreSQL does, matters only to one that is very near a tie.
+fn nearest_units(floats: &Datum, precision: u8, scale: u8) -> Option<ArrayRef> {
+    /// Those digits change a value by at most half of this share, and multiplying it by far less.
+    const DOUBT: f64 = 1e-14;
+    let unit = (scale <= EXACT_FLOAT_SCALE).then(|| pow10(scale) as f64)?;
+    let limit = pow10(precision.min(Type::NARROW_PRECISION)) as u64;
+    map(floats, |value: f64| {
+        let scaled = value * unit;
+        let nearest = scaled.round_ties_even();
+        let units = match (scaled - nearest).abs() + scaled.abs() * DOUBT < 0.5 {
+            true => Some(nearest as i64),
+            false => digits::from_float(value, trusted_digits(Type::Float8), Some(scale))
+                .ok()
+                .and_then(|number| numeric::mantissa_at(number, scale)?.try_into().ok()),
+        };
+        units.map_or((0, true), |units| (units, units.unsigned_abs() >= limit))
+    })
 }
 
 pub fn midnights(dates: &Datum) -> Option<ArrayRef> {

@@ -17,7 +17,7 @@ use crate::time::zone::Zone;
 use crate::time::*;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
-use crate::vector::loops::{values, zip};
+use crate::vector::loops::{map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("pg_sleep", &[model::Type::Float8], model::Type::Void, |r| match &r.call.clock.sleep {
@@ -74,8 +74,8 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("age", &[Timestamp], Interval, |r| ok(interval::age(today(r) * DAY, r.int(0))?)),
     function("age", &[TimestampTz], Interval, |r| ok(interval::age(today(r) * DAY, r.zone().to_local(r.int(0)))?)),
-    function("date_bin", &[Interval, Timestamp, Timestamp], Timestamp, date_bin),
-    function("date_bin", &[Interval, TimestampTz, TimestampTz], TimestampTz, date_bin),
+    function("date_bin", &[Interval, Timestamp, Timestamp], Timestamp, date_bin).kernel(date_bin_all),
+    function("date_bin", &[Interval, TimestampTz, TimestampTz], TimestampTz, date_bin).kernel(date_bin_all),
     function("isfinite", &[Date], Bool, |r| ok(is_finite_date(r.int(0)))),
     function("isfinite", &[Timestamp], Bool, |r| ok(is_finite(r.int(0)))),
     function("isfinite", &[TimestampTz], Bool, |r| ok(is_finite(r.int(0)))),
@@ -243,6 +243,17 @@ fn date_bin(r: Row) -> Result<Cell> {
     }
     let start = i128::from(at) - i128::from((at - origin).rem_euclid(stride.comparable() as i64));
     ok(timestamp_at(0, start.try_into().unwrap_or(i64::MIN))?)
+}
+
+/// Handles a stride and an origin that are the same for all rows, and times that are far from the ends of their range.
+fn date_bin_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    /// Some 2,000 years.
+    const NEAR: u64 = 1 << 56;
+    let views = (args[0].is_scalar() && args[2].is_scalar()).then(|| call.views(args))?;
+    let stride = Some(views[0].interval(0)).filter(|stride| stride.months == 0)?.comparable();
+    let stride = (1..NEAR.into()).contains(&stride).then_some(stride as i64)?;
+    let origin = Some(views[2].int(0)).filter(|origin| origin.unsigned_abs() < NEAR)?;
+    map(&args[1], |at: i64| (at.wrapping_sub(at.wrapping_sub(origin).rem_euclid(stride)), at.unsigned_abs() >= NEAR))
 }
 
 fn make_date(r: Row) -> Result<i64> {

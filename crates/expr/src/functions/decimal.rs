@@ -35,7 +35,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(multiply)
         .infallible_if(has_room),
     function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
-        .kernel(|call, args| by_pairs(call, args, numeric::divide))
+        .kernel(divide_all)
         .infallible_if(divides_by_one_or_more),
     function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
         .kernel(means)
@@ -70,6 +70,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .optional(1)
         .refined(rounded_type)
         .kernel(round_all)
+        .means(Meaning::Rounding)
         .infallible_if(has_room),
     function("trunc", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::TowardsZero))
         .optional(1)
@@ -172,6 +173,26 @@ fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRe
     }
     by_numerics(call, args, |args, row| {
         round(args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
+    })
+}
+
+fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let narrow = |position: usize| {
+        let scale = fixed_scale_of(call.argument_types[position])?;
+        Some((args[position].with_array(cast::resize(&args[position], Layout::I64)?), scale))
+    };
+    let quotients = narrow(0).zip(narrow(1)).and_then(|((a, a_scale), (b, b_scale))| {
+        zip(&a, &b, |a: i64, b: i64| {
+            let quotient = numeric::divide_narrow((a, a_scale), (b, b_scale));
+            quotient.map_or((i256::ZERO, true), |quotient| (quotient.pack(), false))
+        })
+    });
+    let narrow = |value: model::Numeric| Some((i64::try_from(value.mantissa).ok()?, value.scale));
+    quotients.or_else(|| {
+        by_pairs(call, args, |a, b| {
+            let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));
+            quotient.map_or_else(|| numeric::divide(a, b), Ok)
+        })
     })
 }
 

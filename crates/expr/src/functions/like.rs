@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::buffer::BooleanBuffer;
 use hashbrown::hash_map::{Entry, HashMap};
-use memchr::memmem::Finder;
+use memchr::memmem::{self, Finder};
 use model::Result;
 use model::Type::{Bool, Char, Text};
 
@@ -43,6 +43,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .means(Meaning::Mismatch),
     function("like_escape", &[Text, Text], Text, with_backslashes),
 ];
+
+const LONGEST_PLAIN_PATTERN: usize = 256;
 
 struct Pattern {
     /// One more than there are `%`s.
@@ -83,8 +85,7 @@ impl Part {
         match self {
             Part::Exact(exact) => {
                 let prefix = exact.needle();
-                (text.len() >= prefix.len() && text.bytes().zip(prefix).all(|(a, &b)| a == b))
-                    .then(|| &text[prefix.len()..])
+                (prefix.is_empty() || text.as_bytes().starts_with(prefix)).then(|| &text[prefix.len()..])
             }
             Part::Wild(wanted) => {
                 let mut chars = text.chars();
@@ -207,12 +208,29 @@ fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
 
 fn like(r: Row, ignores_case: bool) -> Result<bool> {
     check_work(r.text(0), r.text(1))?;
+    if !r.call.are_literals(&[1]) && r.text(1).len() <= LONGEST_PLAIN_PATTERN && !r.text(1).contains(['_', '\\']) {
+        return Ok(matches_plain(&fold(subject(r), ignores_case), &fold(r.text(1).into(), ignores_case)));
+    }
     let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
     let matches = pattern.matches(&fold(subject(r), ignores_case));
     if matches && pattern.ends_in_escape {
         return fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
     }
     Ok(matches)
+}
+
+/// Matches a pattern that has no wildcard but `%`, and is used too seldom to be worth compiling.
+fn matches_plain(text: &str, pattern: &str) -> bool {
+    let mut parts = pattern.split('%');
+    let Some(rest) = text.strip_prefix(parts.next().unwrap_or("")) else { return false };
+    let Some(last) = parts.next_back() else { return rest.is_empty() };
+    rest.strip_suffix(last)
+        .and_then(|rest| {
+            parts.try_fold(rest, |rest, part| {
+                Some(&rest[memmem::find(rest.as_bytes(), part.as_bytes())? + part.len()..])
+            })
+        })
+        .is_some()
 }
 
 pub(super) fn negated(matches: Option<ArrayRef>) -> Option<ArrayRef> {
@@ -242,7 +260,8 @@ fn like_all(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef>
 /// Nothing if the copy would be large.
 fn in_lower_case(texts: &StringArray) -> Option<StringArray> {
     let bytes = Some(texts.value_data()).filter(|bytes| bytes.len() <= 1 << 20)?;
-    StringArray::try_new(texts.offsets().clone(), bytes.to_ascii_lowercase().into(), None).ok()
+    let bytes = &bytes[..texts.value_offsets()[texts.len()] as usize];
+    model::strings::from_parts(texts.offsets().clone(), bytes.to_ascii_lowercase().into(), None)
 }
 
 /// For patterns from a column. In a join they are a few short ones, over and over, and each is compiled once a batch.

@@ -131,6 +131,10 @@ pub enum Meaning {
     ArrayOfArguments,
     /// Tests whether the elements of one array are in another.
     Containment,
+    /// Gives a part or a digest of a text, which is usually much shorter.
+    Excerpt,
+    /// Rounds a numeric to the nearest value that has so many places.
+    Rounding,
     /// Gives the element of an array at a subscript, or NULL.
     Subscript,
 }

@@ -71,9 +71,13 @@ impl Moments {
 
     #[inline]
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        self.words().map(f64::to_le_bytes).as_flattened().try_into().expect("eight words")
+    }
+
+    #[inline]
+    fn words(self) -> [f64; 8] {
         let Self { count, origin: [x, y], mean: [mean_x, mean_y], products: [xx, xy, yy] } = self;
-        let words = [count, x, y, mean_x, mean_y, xx, xy, yy].map(f64::to_le_bytes);
-        words.as_flattened().try_into().expect("eight words")
+        [count, x, y, mean_x, mean_y, xx, xy, yy]
     }
 }
 
@@ -81,10 +85,14 @@ fn of_each_pair(x: &Datum, y: &Datum) -> Option<ArrayRef> {
     let xs = values::<f64>(x);
     let ys = values::<f64>(y);
     let rows = xs.len().max(ys.len());
-    let at = |values: &[f64], row: usize| values[row.min(values.len() - 1)];
-    let bytes: Vec<_> = (0..rows).map(|row| Moments::of(at(xs, row), at(ys, row)).to_bytes()).collect();
+    let words = |x: f64, y: f64| Moments::of(x, y).words().map(|word| word.to_bits().to_le());
+    let words: Vec<_> = match (xs, ys) {
+        (&[x], _) => ys.iter().map(|&y| words(x, y)).collect(),
+        (_, &[y]) => xs.iter().map(|&x| words(x, y)).collect(),
+        _ => xs.iter().zip(ys).map(|(&x, &y)| words(x, y)).collect(),
+    };
     let offsets = OffsetBuffer::from_repeated_length(Moments::BYTES, rows);
-    Some(Arc::new(BinaryArray::new(offsets, Buffer::from_vec(bytes.into_flattened()), either_null(x, y))))
+    Some(Arc::new(BinaryArray::new(offsets, Buffer::from_vec(words.into_flattened()), either_null(x, y))))
 }
 
 /// `n·Σxy − Σx·Σy` and its like. The second argument is how many of the two factors are y.

@@ -6,17 +6,22 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::Utf8Type;
 use memchr::memmem::{self, Finder};
-use model::Result;
 use model::Type::{Bool, Int4, Text};
+use model::dictionary::TextDictionary;
+use model::strings::from_parts;
+use model::{Result, Value};
 
 use super::call::{Call, Compiled, Row};
 use super::like::subject;
-use super::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
+use crate::Expr;
 use crate::byte_search::find_byte;
 use crate::value_formats::text;
 use crate::vector::Datum;
-use crate::vector::cell::{Builder, Cell, Written, append, check_size};
+use crate::vector::cell::{Builder, Cell, View, Written, append, check_size, text_of};
+use crate::vector::loops::array_of;
 
 pub const FUNCTIONS: &[Overload] = &[
     writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
@@ -33,8 +38,10 @@ pub const FUNCTIONS: &[Overload] = &[
     )
     .variadic()
     .sees_nulls(),
-    function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
-    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).sees_padding().infallible(),
+    function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count()))
+        .kernel(|_, args| ascii_lengths(&args[0]))
+        .infallible(),
+    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).kernel(byte_lengths).sees_padding().infallible(),
     // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
     function("(hide_padding)", &[Text], Text, |r| {
         let unpadded = r.text(0).trim_end_matches(' ');
@@ -57,24 +64,28 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .optional(1)
     .kernel(substring_all)
-    .infallible_if(super::has_valid_span),
+    .means(Meaning::Excerpt)
+    .infallible_if(|args, ty| args.len() == 2 || super::has_valid_span(args, ty)),
     function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
-    function("left", &[Text, Int4], Text, |r| match r.int(1) {
-        count @ 0.. => ok(split(r.text(0), count as usize).0),
-        count => ok(split_from_end(r.text(0), -count as usize).0),
-    })
-    .infallible(),
-    function("right", &[Text, Int4], Text, |r| match r.int(1) {
-        count @ 0.. => ok(split_from_end(r.text(0), count as usize).1),
-        count => ok(split(r.text(0), -count as usize).1),
-    })
-    .infallible(),
+    function("left", &[Text, Int4], Text, |r| ok(left(r.text(0), r.int(1))))
+        .kernel(|call, args| counted_excerpts(call, args, left))
+        .means(Meaning::Excerpt)
+        .infallible(),
+    function("right", &[Text, Int4], Text, |r| ok(right(r.text(0), r.int(1))))
+        .kernel(|call, args| counted_excerpts(call, args, right))
+        .means(Meaning::Excerpt)
+        .infallible(),
     function("position strpos", &[Text, Text], Int4, |r| {
         ok(Needle::of(r)?.find(r.text(0)).map_or(0, |found| r.text(0)[..found.start].chars().count() + 1))
     })
     .infallible(),
     function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
-    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?))).optional(1).infallible(),
+    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?)))
+        .optional(1)
+        .kernel(|call, args| {
+            (args.len() == 1).then(|| excerpts(&call.views(args), args, |text| text.trim_matches(' ')))?
+        })
+        .infallible(),
     function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?))).optional(1).infallible(),
     function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?))).optional(1).infallible(),
     function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text))).optional(1),
@@ -92,7 +103,10 @@ pub const FUNCTIONS: &[Overload] = &[
         text => write_all(text.split_inclusive(|_| true).rev(), out),
     })
     .infallible(),
-    function("split_part", &[Text, Text, Int4], Text, split_part),
+    function("split_part", &[Text, Text, Int4], Text, split_part)
+        .kernel(split_part_all)
+        .means(Meaning::Excerpt)
+        .infallible_if(|args, _| matches!(args[2], Expr::Literal(Value::Int(..=-1 | 1..), _))),
     function("ascii", &[Text], Int4, |r| ok(r.text(0).chars().next().map_or(0, u32::from))).infallible(),
     function("chr", &[Int4], Text, |r| match r.int(0) {
         ..0 => fail!(INVALID_PARAMETER_VALUE, "character number must be positive"),
@@ -136,7 +150,7 @@ fn map_bytes(texts: &Datum, change: fn(&[u8]) -> Vec<u8>) -> Option<ArrayRef> {
     let bytes = &texts.value_data()[start as usize..offsets[texts.len()] as usize];
     check_size(bytes.len()).ok()?;
     let offsets = OffsetBuffer::new(offsets.iter().map(|offset| offset - start).collect());
-    Some(Arc::new(StringArray::new(offsets, change(bytes).into(), texts.nulls().cloned())))
+    Some(Arc::new(from_parts::<Utf8Type>(offsets, change(bytes).into(), texts.nulls().cloned())?))
 }
 
 /// The second argument, made ready to be searched for. In UTF-8, a match starts and ends at the boundaries of characters.
@@ -218,7 +232,66 @@ fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 fn substring_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let views = args[1..].iter().all(|arg| arg.is_scalar()).then(|| call.views(args))?;
     let (skip, take) = span(views[1].int(0), views.get(2).map(|length| length.int(0))).ok()?;
-    build_text(args, |row, results| results.push_text(split(split(views[0].text(row), skip).1, take).0))
+    excerpts(&views, args, |text| split(split(text, skip).1, take).0)
+}
+
+/// The loop of a kernel that gives a part of its first argument. The others must be scalars.
+#[inline]
+fn excerpts(views: &[View], args: &[Datum], part: impl Fn(&str) -> &str) -> Option<ArrayRef> {
+    let texts = args[0].array();
+    let text = |row| if texts.is_null(row) { "" } else { views[0].text(row) };
+    let parts: Vec<&str> = match texts.null_count() {
+        0 => (0..texts.len()).map(|row| part(views[0].text(row))).collect(),
+        _ => (0..texts.len()).map(|row| part(text(row))).collect(),
+    };
+    text_of(&parts, texts.nulls().cloned()).ok()
+}
+
+fn counted_excerpts(call: &Call, args: &[Datum], part: impl Fn(&str, i64) -> &str) -> Option<ArrayRef> {
+    let views = args[1].is_scalar().then(|| call.views(args))?;
+    let count = views[1].int(0);
+    excerpts(&views, args, |text| part(text, count))
+}
+
+fn split_part_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let views = args[1..].iter().all(|arg| arg.is_scalar()).then(|| call.views(args))?;
+    let index = usize::try_from(views[2].int(0) - 1).ok()?;
+    let needle = match views[1].bytes(0) {
+        [] => return None,
+        &[byte] => Needle::Byte(byte),
+        bytes => Needle::Constant(Compiled::ForThisRow(Finder::new(bytes).into_owned())),
+    };
+    excerpts(&views, args, |text| needle.split(text).nth(index).unwrap_or(""))
+}
+
+fn byte_lengths(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let texts = Some(args[0].array()).filter(|_| !matches!(call.argument_types[0], model::Type::Char(_)))?;
+    let lengths = match TextDictionary::of(texts) {
+        Some(dictionary) => dictionary.lengths().into_iter().map(|length| length as i32).collect(),
+        None => lengths_of(texts.as_string_opt()?),
+    };
+    Some(array_of(lengths, texts.nulls().cloned()))
+}
+
+/// Declines unless every character is one byte.
+fn ascii_lengths(texts: &Datum) -> Option<ArrayRef> {
+    let texts = texts.array().as_string_opt::<i32>().filter(|texts| texts.is_ascii())?;
+    Some(array_of(lengths_of(texts), texts.nulls().cloned()))
+}
+
+fn lengths_of(texts: &StringArray) -> Vec<i32> {
+    let offsets = texts.value_offsets();
+    offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).collect()
+}
+
+#[inline]
+fn left(text: &str, count: i64) -> &str {
+    if count >= 0 { split(text, count as usize).0 } else { split_from_end(text, -count as usize).0 }
+}
+
+#[inline]
+fn right(text: &str, count: i64) -> &str {
+    if count >= 0 { split_from_end(text, count as usize).1 } else { split(text, -count as usize).1 }
 }
 
 /// Cuts after this many characters.
@@ -231,7 +304,12 @@ pub fn split(text: &str, count: usize) -> (&str, &str) {
     text.split_at(text.char_indices().nth(count).map_or(text.len(), |(start, _)| start))
 }
 
+#[inline]
 fn split_from_end(text: &str, count: usize) -> (&str, &str) {
+    let start = text.len().saturating_sub(count);
+    if text.as_bytes()[start..].is_ascii() {
+        return text.split_at(start);
+    }
     text.split_at(text.char_indices().rev().take(count).last().map_or(text.len(), |(start, _)| start))
 }
 

@@ -133,7 +133,7 @@ pub fn fit(mantissa: i256, scale: u32, is_approximate: bool) -> Result<Numeric> 
 }
 
 /// The mantissas at the larger of the two scales.
-#[inline]
+#[inline(always)]
 fn align(a: Numeric, b: Numeric) -> Option<(i128, i128)> {
     match a.scale.cmp(&b.scale) {
         Ordering::Equal => Some((a.mantissa, b.mantissa)),
@@ -158,7 +158,7 @@ pub fn negate(value: Numeric) -> Numeric {
     Numeric { mantissa: -value.mantissa, ..value }
 }
 
-#[inline]
+#[inline(always)]
 pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
     let is_approximate = a.is_approximate || b.is_approximate;
     match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
@@ -177,7 +177,7 @@ pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
     add(a, negate(b))
 }
 
-#[inline]
+#[inline(always)]
 pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
     let scale = a.scale + b.scale;
     let is_approximate = a.is_approximate || b.is_approximate;
@@ -220,6 +220,27 @@ pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     (0..=wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow)
 }
 
+/// The same as [`divide`] for mantissas of 64 bits, each with its scale. It declines where that would fail or need 256 bits.
+#[inline(always)]
+pub(crate) fn divide_narrow((a, a_scale): (i64, u8), (b, b_scale): (i64, u8)) -> Option<Numeric> {
+    let leading_group = |magnitude: u64, scale: u8| {
+        let last_digit = magnitude.checked_ilog10()? as i32;
+        let weight = (last_digit - i32::from(scale)) >> 2;
+        let below = i32::from(scale) + weight * 4;
+        let first = magnitude / pow10(below.max(0) as u32) as u64 * pow10((-below).max(0) as u32) as u64;
+        Some((weight, first))
+    };
+    let (a_weight, a_first) = leading_group(a.unsigned_abs(), a_scale).unwrap_or((0, 0));
+    let (b_weight, b_first) = leading_group(b.unsigned_abs(), b_scale)?;
+    let weight = a_weight - b_weight - i32::from(a_first <= b_first);
+    let wanted = (QUOTIENT_DIGITS - weight * 4).max(a_scale.max(b_scale).into()).min(MAX_DIGITS as i32) as u8;
+    let unit = *POWERS_OF_TEN.get(usize::from(wanted - a_scale + b_scale))? as u128;
+    let dividend = u128::from(a.unsigned_abs()).checked_mul(unit).filter(|&it| it < pow10(MAX_DIGITS) as u128)?;
+    let divisor = u128::from(b.unsigned_abs());
+    let sign = i128::from((a ^ b) >> 63 | 1);
+    Some(Numeric::new(((dividend + divisor / 2) / divisor) as i128 * sign, wanted).approximate())
+}
+
 #[cold]
 fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
     let shift = i32::from(scale) - i32::from(a.scale) + i32::from(b.scale);
@@ -254,7 +275,7 @@ pub(crate) enum Rounding {
 }
 
 /// To this many places after the point, or before it if negative.
-#[inline]
+#[inline(always)]
 pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
     if places > MAX_DIGITS.into() {
         return Err(overflow());
@@ -279,7 +300,7 @@ pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<N
 }
 
 /// How a `Decimal` of this precision and scale holds the value, once rounded.
-#[inline]
+#[inline(always)]
 pub(crate) fn to_units(value: Numeric, precision: u8, scale: u8) -> Result<i128> {
     let units = match value.scale.cmp(&scale) {
         Ordering::Equal => Some(value.mantissa),
@@ -296,4 +317,33 @@ fn field_overflow(precision: u8, scale: u8) -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").detail(format!(
         "A field with precision {precision}, scale {scale} must round to an absolute value less than {limit}."
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn narrow_quotients_are_those_of_the_general_way() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut answered = 0;
+        for _ in 0..200_000 {
+            let mut draw = || {
+                let mantissa = match random.random_bool(0.2) {
+                    true => pow10(random.random_range(0..19_u32)) as i64 + random.random_range(-1..=1),
+                    false => random.random::<i64>() >> random.random_range(0..64),
+                };
+                (mantissa, random.random_range(0..=38_u8) >> random.random_range(0..4))
+            };
+            let [a, b] = [draw(), draw()];
+            if let Some(quotient) = divide_narrow(a, b) {
+                let [a, b] = [a, b].map(|(mantissa, scale)| Numeric::new(mantissa.into(), scale));
+                assert_eq!(divide(a, b), Ok(quotient), "{a:?} / {b:?}");
+                answered += 1;
+            }
+        }
+        assert!(answered > 100_000);
+    }
 }

@@ -42,6 +42,18 @@ pub fn append(out: &mut Vec<u8>, bytes: impl AsRef<[u8]>) -> Result<()> {
     Ok(())
 }
 
+/// Copies these strings into an array.
+pub fn text_of(strings: &[&str], nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let total = strings.iter().map(|string| string.len()).sum();
+    check_size(total)?;
+    let mut bytes = Vec::with_capacity(total);
+    strings.iter().for_each(|string| bytes.extend_from_slice(string.as_bytes()));
+    let offsets = OffsetBuffer::from_lengths(strings.iter().map(|string| string.len()));
+    assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == strings.len()), "each string is NULL or is not");
+    // SAFETY: each pair of offsets marks off one whole `str`.
+    Ok(Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes.into(), nulls) }))
+}
+
 /// What became of a row whose text or array is written in place.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Written {
@@ -200,7 +212,7 @@ impl View {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row & self.row_mask))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn int(&self, row: usize) -> i64 {
         let row = row & self.row_mask;
         match &self.source {
@@ -222,7 +234,7 @@ impl View {
     }
 
     /// Any exact number.
-    #[inline]
+    #[inline(always)]
     pub fn numeric(&self, row: usize) -> Numeric {
         let scale = if let Type::Decimal { scale, .. } = self.ty { scale } else { 0 };
         match &self.source {
@@ -239,7 +251,7 @@ impl View {
         Interval::unpack(values[row & self.row_mask])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn text(&self, row: usize) -> &str {
         match &self.source {
             CellValues::Text(values) => values.value(row & self.row_mask),
@@ -371,7 +383,7 @@ impl Builder {
     }
 
     /// An integer, a date or a time; or the units of a narrow decimal, if they are known to be in its range.
-    #[inline]
+    #[inline(always)]
     pub fn push_int(&mut self, value: i64) -> Result<()> {
         match &mut self.sink {
             Sink::I16(sink) => sink.push(narrow(value, self.ty)?),
@@ -435,7 +447,8 @@ impl Builder {
             Sink::Text(mut strings) => {
                 let (offsets, data) = strings.finish();
                 if strings.is_unchecked {
-                    return Arc::new(StringArray::new(offsets, data, nulls));
+                    let text = model::strings::from_parts::<Utf8Type>(offsets, data, nulls);
+                    return Arc::new(text.expect("a function writes whole characters"));
                 }
                 // SAFETY: only `push_text` has added to this sink, a whole `str` and its end offset at a time.
                 Arc::new(unsafe { StringArray::new_unchecked(offsets, data, nulls) })

@@ -9,7 +9,7 @@ use arrow::datatypes::{IntervalMonthDayNano, i256};
 use model::{Layout, Result, Type};
 
 use super::Datum;
-use super::cell::{Builder, View};
+use super::cell::{Builder, View, text_of};
 use super::loops::{Native, array_of, values};
 
 /// Values for all rows, and the rows at which they count.
@@ -38,7 +38,7 @@ pub fn merge(mut pieces: Vec<Piece>, ty: Type) -> Result<Datum> {
         Layout::F64 => overlay::<f64>(&pieces, rows, nulls),
         Layout::Numeric => overlay::<i256>(&pieces, rows, nulls),
         Layout::Interval => overlay::<IntervalMonthDayNano>(&pieces, rows, nulls),
-        Layout::Text | Layout::Bytes => interleave(&pieces, rows, ty)?,
+        Layout::Text | Layout::Bytes => interleave(&pieces, rows, ty, nulls)?,
     }))
 }
 
@@ -55,19 +55,21 @@ fn overlay<T: Native>(pieces: &[Piece], rows: usize, nulls: Option<NullBuffer>) 
     array_of(merged, nulls)
 }
 
-fn interleave(pieces: &[Piece], rows: usize, ty: Type) -> Result<ArrayRef> {
+fn interleave(pieces: &[Piece], rows: usize, ty: Type, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     let views: Vec<View> = pieces.iter().map(|(datum, _)| View::new(datum.array(), ty, datum.is_scalar())).collect();
     let mut sources = vec![&views[0]; rows];
     for (view, (_, taken)) in views.iter().zip(pieces).skip(1) {
         taken.set_indices().for_each(|row| sources[row] = view);
     }
+    let sources = sources.into_iter().enumerate();
+    if ty.layout() == Layout::Text {
+        let texts: Vec<_> =
+            sources.map(|(row, source)| if source.is_null(row) { "" } else { source.text(row) }).collect();
+        return text_of(&texts, nulls);
+    }
     let mut merged = Builder::new(ty, rows);
-    let layout = ty.layout();
-    for (row, source) in sources.into_iter().enumerate() {
-        match layout {
-            Layout::Text if !source.is_null(row) => merged.push_text(source.text(row))?,
-            _ => merged.push(&source.cell(row))?,
-        }
+    for (row, source) in sources {
+        merged.push(&source.cell(row))?;
     }
     Ok(merged.finish())
 }

@@ -11,7 +11,7 @@ use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, Runtim
 use super::graph::{Condition, Operand};
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::search::{Candidate, CandidateId, Search, Step};
-use super::split::{LEFT, RIGHT, Split};
+use super::split::{DROPPED_NULLS, LEFT, RIGHT, Split, needs_a_match};
 use super::{is_within, members, transfer};
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
@@ -20,8 +20,6 @@ use crate::path::{Choices, Path};
 use crate::place::{Joined, LocalGroups, Move, Planner};
 use crate::scalar::{ColumnSet, widened_column};
 
-/// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
-const DROPPED_NULLS: f64 = 0.1;
 /// A side is cheap if it has no more rows than this, and costs no more than this fraction of the other side.
 const CHEAP_SIDE_ROWS: f64 = 1000.0;
 const CHEAP_SIDE_COST: f64 = 0.05;
@@ -220,15 +218,6 @@ fn has_doubtful_size(path: &Path) -> bool {
         Operator::Join(_) | Operator::Filter(_) | Operator::CteScan { .. } | Operator::Aggregate { .. }
     );
     is_derived || path.guess.is_some() || path.inputs.iter().any(|input| has_doubtful_size(input))
-}
-
-/// Whether a side's rows affect the result only if they match a row of the other side.
-fn needs_a_match(split: &Split, side: usize) -> bool {
-    match split.kind {
-        JoinKind::Inner | JoinKind::Semi => true,
-        JoinKind::Full => false,
-        _ => side == RIGHT,
-    }
 }
 
 fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Join {

@@ -364,7 +364,11 @@ impl Placer {
             inputs[probe].volume.rows *= if is_gamble { kept.sqrt() } else { kept };
         }
         let local = [LEFT, RIGHT].map(|side| {
-            let Input { locus, volume, .. } = inputs[side];
+            let Input { locus, mut volume, .. } = inputs[side];
+            let is_filtered = side == probe && kept < 1.0 && reaches_the_scan;
+            if placement.moves[side] != Move::Stay && !is_filtered && self.is_enabled(Rule::NullKeyFilter) {
+                volume = volume.times(split.share_with_keys(side));
+            }
             let share = self.share_after(split, placement, side, locus.sites);
             let staying = if placement.hot == Some(side) { split.skew(&placement.keys, side).hot_share } else { 0.0 };
             total += self.cluster.motion_cost(locus.sites, placement.moves[side], volume, share, staying);

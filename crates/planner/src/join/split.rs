@@ -11,6 +11,9 @@ use crate::feedback::HotValues;
 /// Distinct counts are too rough to show that an anti join keeps less than this.
 const LEAST_UNMATCHED: f64 = 0.05;
 
+/// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
+pub const DROPPED_NULLS: f64 = 0.1;
+
 pub const LEFT: usize = 0;
 pub const RIGHT: usize = 1;
 
@@ -130,8 +133,29 @@ impl<'a> Split<'a> {
             return Skew { hot_values: observed.len() as f64, hot_share: shares.sum(), largest_share };
         }
         let operand = |key: &usize| self.keys()[*key].operands[side];
+        if let [key] = keys
+            && let nulls @ DROPPED_NULLS..1.0 = self.dropped_nulls(&self.keys()[*key], side)
+        {
+            let Operand { hot: (hot_values, hot_share), profile, .. } = operand(key);
+            let largest_share = profile.frequent.iter().map(|(_, share)| *share).fold(0.0, f64::max) / (1.0 - nulls);
+            return Skew {
+                hot_values: (hot_values - 1.0).max(0.0),
+                hot_share: ((hot_share - nulls) / (1.0 - nulls)).max(0.0),
+                largest_share: largest_share.max(1.0 / profile.distinct),
+            };
+        }
         let (hot_values, hot_share) = if let [key] = keys { operand(key).hot } else { (0.0, 0.0) };
         Skew { hot_values, hot_share, largest_share: keys.iter().map(|key| operand(key).largest_share).product() }
+    }
+
+    /// The fraction of a side's rows that are left to be moved, once those with NULL keys are dropped.
+    pub fn share_with_keys(&self, side: usize) -> f64 {
+        self.keys().iter().map(|key| 1.0 - self.dropped_nulls(key, side)).product()
+    }
+
+    fn dropped_nulls(&self, key: &Key, side: usize) -> f64 {
+        let nulls = key.operands[side].profile.null_fraction;
+        if needs_a_match(self, side) && !key.nulls_equal && nulls >= DROPPED_NULLS { nulls } else { 0.0 }
     }
 
     pub fn residual_selectivity(&self) -> f64 {
@@ -178,6 +202,15 @@ impl<'a> Split<'a> {
             counted.extend(link);
         }
         selectivity
+    }
+}
+
+/// Whether a side's rows affect the result only if they match a row of the other side.
+pub fn needs_a_match(split: &Split, side: usize) -> bool {
+    match split.kind {
+        JoinKind::Inner | JoinKind::Semi => true,
+        JoinKind::Full => false,
+        _ => side == RIGHT,
     }
 }
 

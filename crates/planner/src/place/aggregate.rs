@@ -110,8 +110,10 @@ impl Planner<'_> {
             let columns = keys.iter().map(|key| &grouping.input.columns[&key.id]).chain([&argument]);
             drawn(combinations(columns, grouping.input.rows), local_rows)
         };
+        // What is cut out of a text, such as the domain of an address, may well have only a few values.
+        let is_guessed = |key: &Column| key.ty.is_string() && grouping.input.columns[&key.id].is_computed;
         local_rows > ALWAYS_PARTIAL_ROWS
-            && self.spreads_evenly(keys, grouping.input)
+            && self.spreads_evenly(&keys.iter().copied().filter(|key| !is_guessed(key)).collect_vec(), grouping.input)
             && grouping.input.rows <= MOST_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
             && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
             && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0

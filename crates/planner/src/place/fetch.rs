@@ -1,6 +1,6 @@
 //! Late materialisation: columns that are only carried are fetched where few rows are left.
 //!
-//! A scan's rows go up a *chain* of operators that pass columns on without looking at them: filters, joins, windows,
+//! A scan's rows go up a [chain](super::chain) of operators that pass columns on without looking at them: filters, joins, windows,
 //! sorts, limits and motions. At each step of the chain, the columns that nothing has read so far could be left out of
 //! the scan and read by a [`Fetch`] above that step, for which the scan outputs a row id instead. The step that saves
 //! most is chosen. Estimates of rows are often wrong, so it must be expected to save more than it costs.
@@ -30,8 +30,9 @@ use model::catalog::TableColumn;
 use model::statistics::TableStatistics;
 use model::{MotionId, Rule, Type, Value};
 use plan::logical::ScanColumn;
-use plan::physical::{Fetch, Gang, JoinKind, Motion, Operator, Routing, Scan};
+use plan::physical::{Fetch, Gang, Motion, Operator, Routing, Scan};
 
+use super::chain::{Step, is_null_extended_by, is_stopped_by, scan_of, share_that_reaches, steps_to, with_input};
 use super::{Move, Planner};
 use crate::cost::{self, Blocks, Volume};
 use crate::dataflow;
@@ -69,23 +70,6 @@ impl Stored {
     }
 }
 
-/// One operator on the way from the root to a scan.
-#[derive(Clone)]
-struct Step<'p> {
-    path: &'p Path,
-    /// Its position among the inputs of the step above.
-    position: usize,
-    gang: Gang,
-    /// The columns that something above reads.
-    wanted: Rc<ColumnSet>,
-    /// The columns that a join above reads. They stay in the scan, where its run-time filters test them.
-    joined: Rc<ColumnSet>,
-    /// Whether its rows will be moved before anything depends on where they are.
-    is_free_to_move: bool,
-    /// Whether a limit above may stop reading its rows.
-    may_be_cut_short: bool,
-}
-
 /// A stored column that nothing has read so far, under one of the names that projections have given it.
 #[derive(Clone)]
 struct Carried {
@@ -117,7 +101,7 @@ impl Planner<'_> {
         let mut deferred = ColumnSet::new();
         for scan in std::mem::take(&mut self.wide_scans) {
             for _ in 0..MOST_FETCHES {
-                let Some(steps) = way_to(root, &scan).map(|way| steps_along(root, self.outputs, &way)) else { break };
+                let Some(steps) = steps_to(root, self.outputs, |id| scan.widths.contains_key(&id)) else { break };
                 let Some(spot) = self.best_spot(&steps, &scan) else { break };
                 deferred.extend(spot.fetched.iter().map(|column| column.scanned));
                 *root = self.with_fetch(&steps, &spot);
@@ -219,31 +203,6 @@ impl Planner<'_> {
         spots
     }
 
-    fn share_of(&self, step: &Step) -> f64 {
-        self.cluster.share(step.path.locus.sites)
-    }
-
-    /// What a step costs for each further byte in the rows of its input `below`.
-    fn byte_cost(&self, step: &Step, below: &Step) -> f64 {
-        let input = below.path.rows * self.share_of(below);
-        let output = step.path.rows * self.share_of(step);
-        let (held, copied) = match &step.path.operator {
-            Operator::Motion(_) => (0.0, 5.0 * input + 2.5 * output),
-            // A top-N keeps a row until later ones displace it.
-            Operator::Sort { limit: Some(_), .. } => (input.min(4.0 * output), 0.0),
-            Operator::Sort { .. }
-            | Operator::Window(_)
-            | Operator::RangePartition(_)
-            | Operator::PiecewiseWindow(_) => (input, 0.0),
-            Operator::Join(_) if below.position == 1 => (input, output),
-            Operator::Join(_) | Operator::Filter(_) | Operator::PartitionTopN(_) | Operator::Series { .. } => {
-                (0.0, output)
-            }
-            _ => (0.0, 0.0),
-        };
-        cost::carry(held, copied)
-    }
-
     /// The width of the columns that a step must output, without any fetch above it.
     fn wanted_width(&self, step: &Step) -> f64 {
         let wanted = step.path.columns.iter().filter(|column| step.wanted.contains(&column.id));
@@ -338,73 +297,6 @@ impl Planner<'_> {
     }
 }
 
-/// The positions of the inputs that lead to a scan. None lead into a recursion, where no motion may be added.
-fn way_to(path: &Path, scan: &Stored) -> Option<Vec<usize>> {
-    match &path.operator {
-        Operator::Scan(own) => {
-            own.columns.iter().any(|(column, _)| scan.widths.contains_key(&column.id)).then(Vec::new)
-        }
-        Operator::Recursive { .. } => None,
-        // Its source is a second reading of some scan, for keys alone.
-        Operator::Prefilter(_) => Some([vec![0], way_to(&path.inputs[0], scan)?].concat()),
-        _ => path.inputs.iter().enumerate().find_map(|(position, input)| {
-            let mut way = way_to(input, scan)?;
-            way.insert(0, position);
-            Some(way)
-        }),
-    }
-}
-
-fn steps_along<'p>(root: &'p Path, outputs: &[Column], way: &[usize]) -> Vec<Step<'p>> {
-    let mut steps = vec![Step {
-        path: root,
-        position: 0,
-        gang: Gang::Coordinator,
-        wanted: Rc::new(ids(outputs)),
-        joined: Rc::default(),
-        is_free_to_move: false,
-        may_be_cut_short: false,
-    }];
-    for &position in way {
-        let above = &steps[steps.len() - 1];
-        let operator = &above.path.operator;
-        let path = &*above.path.inputs[position];
-        let read = dataflow::read(operator);
-        let wanted = match above.path.input_columns.get(position) {
-            Some(columns) => ids(columns),
-            None => &*above.wanted | &read,
-        };
-        let is_free_to_move = match operator {
-            Operator::Motion(_) => true,
-            Operator::Filter(_)
-            | Operator::Project(_)
-            | Operator::Sort { .. }
-            | Operator::Aggregate { partial: true, .. } => above.is_free_to_move,
-            _ => false,
-        };
-        steps.push(Step {
-            path,
-            position,
-            gang: operator.input_gang(position, above.gang),
-            wanted: Rc::new(wanted),
-            joined: if let Operator::Join(_) = operator {
-                Rc::new(&*above.joined | &read)
-            } else {
-                above.joined.clone()
-            },
-            is_free_to_move,
-            may_be_cut_short: matches!(operator, Operator::Limit { limit: Some(_), .. })
-                || above.may_be_cut_short && !is_stopped_by(operator, position),
-        });
-    }
-    steps
-}
-
-fn scan_of<'p>(leaf: &Step<'p>) -> &'p Scan {
-    let Operator::Scan(scan) = &leaf.path.operator else { unreachable!("the last step is a scan") };
-    scan
-}
-
 fn stored_columns(scan: &Scan) -> Vec<Carried> {
     let carried = |(name, source): &(Column, ScanColumn)| match source {
         ScanColumn::Stored(stored) => Some(Carried { name: *name, scanned: name.id, stored: stored.clone() }),
@@ -450,20 +342,6 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
     !carried.is_empty()
 }
 
-/// Whether an operator reads all of this input before it outputs anything.
-fn is_stopped_by(operator: &Operator, input: usize) -> bool {
-    match operator.properties().flow {
-        plan::Flow::Streaming => false,
-        plan::Flow::HashJoin | plan::Flow::Prefilter => input == 1,
-        _ => true,
-    }
-}
-
-fn is_null_extended_by(operator: &Operator, input: usize) -> bool {
-    let Operator::Join(join) = operator else { return false };
-    matches!((&join.kind, input), (JoinKind::Full, _) | (JoinKind::Left | JoinKind::Single, 1) | (JoinKind::Right, 0))
-}
-
 /// The most rows that an operator can output on all of its `sites`, if a limit says so.
 fn most_rows_of(operator: &Operator, input: Option<f64>, sites: f64) -> Option<f64> {
     match operator {
@@ -475,17 +353,6 @@ fn most_rows_of(operator: &Operator, input: Option<f64>, sites: f64) -> Option<f
     }
 }
 
-/// The share of the rows that the scan is estimated to output, which it will still output beneath this step. Run-time
-/// filters drop the rest in the scan, and so does a limit that ends it early.
-fn share_that_reaches(step: &Step, below: &Step, has_stopped: bool) -> f64 {
-    let needed = match &step.path.operator {
-        Operator::Join(join) if below.position == 0 && !join.runtime_filters.is_empty() => step.path.rows,
-        Operator::Limit { offset, limit: Some(limit) } if !has_stopped => offset.saturating_add(*limit) as f64,
-        _ => return 1.0,
-    };
-    (needed / below.path.rows).min(1.0)
-}
-
 /// Whether a step's rows may be sent to the segments that scanned them.
 fn can_return(step: &Step) -> bool {
     match step.gang {
@@ -493,11 +360,4 @@ fn can_return(step: &Step) -> bool {
         Gang::All => step.is_free_to_move && step.path.locus.sites == Sites::Spread,
         Gang::Hubs => false,
     }
-}
-
-fn with_input(path: &Path, position: usize, input: Path) -> Path {
-    let mut path = path.clone();
-    path.cost += input.cost - path.inputs[position].cost;
-    path.inputs[position] = Rc::new(input);
-    path
 }

@@ -133,10 +133,15 @@ impl Planner<'_> {
         }
     }
 
-    fn stored_profile(&self, scan: &Scan) -> Profile {
+    pub(super) fn stored_rows(&self, scan: &Scan) -> f64 {
         let statistics = self.environment.statistics.get(&scan.table.id);
         let rows = statistics.map_or(UNKNOWN_TABLE_ROWS, |statistics| statistics.rows).max(1.0);
-        let rows = rows * self.exaggeration_of(&scan.table.name.name);
+        rows * self.exaggeration_of(&scan.table.name.name)
+    }
+
+    fn stored_profile(&self, scan: &Scan) -> Profile {
+        let statistics = self.environment.statistics.get(&scan.table.id);
+        let rows = self.stored_rows(scan);
         let mut columns = BTreeMap::new();
         for (column, source) in &scan.columns {
             let origin = Origin::new(scan.columns[0].0.id, rows);

@@ -7,8 +7,11 @@
 //! volatile function, a limit, ties in a window, the order of a floating-point sum) is first [`Planner::pin`]ned
 //! to one site.
 
+mod after_limit;
 mod aggregate;
+mod chain;
 mod cte;
+mod early_evaluation;
 mod fetch;
 mod interesting_keys;
 mod join_tree;
@@ -110,6 +113,8 @@ fn place_once(
         matches!(node, Logical::Delete { table, .. }
             if table.distribution == Distribution::Replicated && environment.narrow_segments(table).is_some())
     });
+    let may_evaluate_early = environment.rules().is_enabled(Rule::EarlyTextEvaluation)
+        && rewrite::contains(&root, &|node| matches!(node, Logical::Join { .. } | Logical::Window { .. }));
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,
@@ -134,6 +139,9 @@ fn place_once(
     let (_, body) = Choices::new(profile, gathered).into_best();
     let mut path = planner.after_definitions(body);
     let deferred = planner.add_fetches(&mut path);
+    if may_evaluate_early {
+        planner.evaluate_texts_early(&mut path, &deferred);
+    }
     Ok((path, deferred))
 }
 

@@ -64,6 +64,11 @@ impl Planner<'_> {
         if offset == 0 && limit.is_none() {
             return self.plan_towards(input, home);
         }
+        if let Some(limit) = limit
+            && let Some(cheaper) = self.with_work_after_limit(&input, offset, limit)?
+        {
+            return self.plan_towards(cheaper, home);
+        }
         let wanted = limit.map(|limit| limit.saturating_add(offset));
         let Choices { mut profile, paths } = match input {
             Logical::Sort { input, keys } => {

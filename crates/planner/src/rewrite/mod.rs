@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod ctes;
+mod dependent_keys;
 mod first_elements;
 mod implied;
 mod outer_joins;
@@ -23,7 +24,7 @@ use plan::logical::{Logical, ScanColumn};
 pub use aggregates::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
 pub use outer_joins::full_to_left;
 pub use prune::prune;
-pub use pushdown::Pushdown;
+pub use pushdown::{FEW_ROWS, Pushdown, postpone_expressions};
 pub use updates::carry_only_changes;
 
 use crate::scalar::ColumnSet;
@@ -41,6 +42,7 @@ pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, contex
     outer_joins::strengthen(&mut root, Vec::new(), rules);
     let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
     prune(&mut root, outputs.clone(), rules);
+    dependent_keys::eliminate(&mut root, outputs, rules);
     root
 }
 

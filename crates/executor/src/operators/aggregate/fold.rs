@@ -314,5 +314,11 @@ impl Fold for PickString {
 }
 
 pub fn strings_as(layout: Layout, strings: BinaryArray) -> Result<ArrayRef> {
-    Ok(if layout == Layout::Text { Arc::new(StringArray::try_from_binary(strings)?) } else { Arc::new(strings) })
+    if layout != Layout::Text {
+        return Ok(Arc::new(strings));
+    }
+    let (offsets, bytes, nulls) = strings.into_parts();
+    let bytes = bytes.slice_with_length(0, offsets[offsets.len() - 1] as usize);
+    let text = model::strings::from_parts::<Utf8Type>(offsets, bytes, nulls);
+    Ok(Arc::new(text.ok_or_else(|| SqlError::internal("an aggregate made text that is not UTF-8"))?))
 }

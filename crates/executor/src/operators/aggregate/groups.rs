@@ -143,7 +143,11 @@ impl Groups {
     /// What it holds, with room for its vectors to double.
     pub fn held_bytes(&self) -> usize {
         let slots = 4 * self.slots.len();
-        slots + 16 * self.words.len() * self.count() + self.coders.iter().map(Coder::heap_bytes).sum::<usize>() * 3 / 2
+        slots + 16 * self.words.len() * self.count() + self.string_bytes() * 3 / 2
+    }
+
+    pub fn string_bytes(&self) -> usize {
+        self.coders.iter().map(Coder::heap_bytes).sum()
     }
 
     /// Sets `ids` to the group of each of the rows, of which there is at least one.

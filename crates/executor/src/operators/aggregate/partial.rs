@@ -17,6 +17,12 @@ use crate::operator::{Setup, Transform};
 
 /// With fewer groups than this, a table is in the second cache.
 const CACHED_GROUPS: usize = 16 << 10;
+/// Nor is one that holds more bytes than this, if they are those of at least so many groups.
+const CACHED_BYTES: usize = 1 << 20;
+const LEAST_JUDGED_GROUPS: usize = 2 << 10;
+/// A frequent key is among the first so many groups. Those may burden a segment if they have one row in so many.
+const FREQUENT_GROUPS: usize = 64;
+const FREQUENT_SHARE: usize = 16;
 /// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
 const MOST_GROUPS: usize = 512 << 10;
 const LEAST_ROWS_PER_GROUP: usize = 3;
@@ -98,13 +104,19 @@ impl Partial {
         // Common keys are among the first groups, and clustered keys repeat among the last. Neither says how many there
         // are in all, or that a larger table would find more.
         let typical = before / 2..before - before / 8;
-        let is_stale = before >= CACHED_GROUPS
+        let has_strings = self.table.string_bytes() >= CACHED_BYTES / 4;
+        let has_left_cache = before >= CACHED_GROUPS
+            || has_strings && before >= LEAST_JUDGED_GROUPS && self.table.held_bytes() >= CACHED_BYTES;
+        let is_stale = has_left_cache
             && self.table.rows_in(typical.clone()) * self.groups_worth_holding() < batch.rows() * typical.len();
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache costs about as much as moving a row does. One that did not is worth a smaller
             // saving, which is often all in a few frequent groups that would otherwise burden one segment.
-            let least_saving = if is_stale && self.destination == Destination::Downstream { 4 } else { 2 };
+            // Strings cost as much to group as to move in either case, so only those frequent groups count.
+            let has_frequent_groups = self.table.rows_in(0..FREQUENT_GROUPS) * FREQUENT_SHARE >= batch.rows();
+            let is_cheap = is_stale && (!has_strings || has_frequent_groups);
+            let least_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
             if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
                 self.rows_to_bypass = self.bypass_factor * rows;
                 self.bypass_factor = (2 * self.bypass_factor).min(MOST_BYPASS_FACTOR);

@@ -234,8 +234,14 @@ impl Table {
         Ok(Batch::new(columns, batch.rows()))
     }
 
+    /// About what the strings among its keys and states take.
+    pub fn string_bytes(&self) -> usize {
+        let keys = self.key_rows.as_ref().map_or_else(|| self.groups.string_bytes(), KeyRows::held_bytes);
+        keys + self.accumulators.heap_bytes()
+    }
+
     /// States count twice: a vector doubles as it grows, and is copied as it is finished.
-    fn held_bytes(&self) -> usize {
+    pub fn held_bytes(&self) -> usize {
         let states = self.accumulators.bytes_per_group() * self.groups() + self.accumulators.heap_bytes();
         let keys = self.key_rows.as_ref().map_or_else(|| self.groups.held_bytes(), KeyRows::held_bytes);
         (keys + 2 * states).next_multiple_of(16 << 10)

@@ -1,0 +1,171 @@
+//! Puts off, until after a limit, the work that only the rows which it keeps need.
+//!
+//! - An expression that can fail is computed after a top-N of a large table. Beneath the sort it would read its columns
+//!   in every row, and keep the top-N's bound from the scan. The price is that a row which is not in the result raises no
+//!   error, as it does not in PostgreSQL if an index gives the order.
+//! - Of very many groups, the few that a limit keeps are found by just the aggregates that choose them. The table is then
+//!   read again, for the other aggregates of those groups alone.
+
+use expr::{Column, CompareOp, Expr};
+use model::{Result, Rule};
+use plan::logical::{JoinKind, Logical, ScanColumn};
+
+use super::Planner;
+use crate::cost::CACHED_GROUPS;
+use crate::rewrite::{FEW_ROWS, contains, is_cheap_to_repeat, postpone_expressions, prune};
+use crate::scalar::{columns_of, ids, size, substitute};
+
+/// With fewer rows than this, there is too little work to be worth putting off.
+const LEAST_ROWS: f64 = 100e3;
+/// The limit must keep no more than one in so many.
+const LEAST_REDUCTION: f64 = 100.0;
+/// Two projections are not merged if an expression would have more nodes than this.
+const LARGEST_MERGED_EXPRESSION: usize = 100;
+/// What grouping a row costs besides its keys and arguments, in the bytes of those that would cost as much.
+const ROW_BYTES: f64 = 32.0;
+/// The same for an aggregate that needs its group's values together.
+const WHOLE_GROUP_BYTES: f64 = 64.0;
+/// The nanoseconds in which such a byte is grouped, moved and grouped again.
+const BYTE_COST: f64 = 2.0;
+
+impl Planner<'_> {
+    /// Returns a plan that has the same rows as this limit and does less beneath it, if there is one.
+    pub(super) fn with_work_after_limit(
+        &mut self,
+        input: &Logical,
+        offset: u64,
+        limit: u64,
+    ) -> Result<Option<Logical>> {
+        let wanted = limit.saturating_add(offset);
+        if wanted > FEW_ROWS || self.is_in_recursion() {
+            return Ok(None);
+        }
+        match self.with_fallible_projection_after(input, offset, limit) {
+            None => self.with_aggregates_after(input, offset, limit),
+            found => Ok(found),
+        }
+    }
+
+    fn with_fallible_projection_after(&self, input: &Logical, offset: u64, limit: u64) -> Option<Logical> {
+        let Logical::Sort { input, keys } = input else { return None };
+        let reduces = |node: &Logical| matches!(node, Logical::Aggregate { .. } | Logical::Limit { .. });
+        let least_rows = LEAST_ROWS.max(LEAST_REDUCTION * (offset + limit) as f64);
+        let is_large = |node: &Logical| matches!(node, Logical::Scan(scan) if self.stored_rows(scan) >= least_rows);
+        if !matches!(**input, Logical::Project { .. }) || contains(input, &reduces) || !contains(input, &is_large) {
+            return None;
+        }
+        let mut input = merge_projections(Logical::clone(input));
+        let try_fire = || self.rules().try_fire(Rule::FallibleProjectionAfterLimit);
+        let outputs = postpone_expressions(&mut input, keys, Expr::can_fail, try_fire)?;
+        Some(limited(Logical::Sort { input: Box::new(input), keys: keys.clone() }, offset, limit).project(outputs))
+    }
+
+    fn with_aggregates_after(&mut self, input: &Logical, offset: u64, limit: u64) -> Result<Option<Logical>> {
+        let Some(Logical::Aggregate { input: rows, keys, aggregates }) = grouping_beneath(input) else {
+            return Ok(None);
+        };
+        let is_possible =
+            !keys.is_empty() && !aggregates.is_empty() && is_cheap_to_repeat(rows) && !input.is_volatile();
+        if !is_possible || !self.rules().is_enabled(Rule::AggregatesAfterLimit) {
+            return Ok(None);
+        }
+        let mut choosing = input.clone();
+        pass_on(&mut choosing, keys);
+        let mut choosing = limited(choosing, offset, limit).keep(keys.iter().copied());
+        prune(&mut choosing, ids(keys), self.rules());
+        let mut needed = Vec::new();
+        choosing.visit(&mut |node| {
+            if let Logical::Aggregate { aggregates, .. } = node {
+                needed.clone_from(aggregates);
+            }
+        });
+        if needed.len() == aggregates.len() {
+            return Ok(None);
+        }
+
+        let (profile, path) = self.plan(Logical::clone(rows))?.into_best();
+        let bytes_of = |aggregates: &[(Column, expr::Aggregate)]| {
+            let read = &columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs())) | &ids(keys);
+            let whole = aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).count();
+            ROW_BYTES + profile.width_of(read) + WHOLE_GROUP_BYTES * whole as f64
+        };
+        let saved_bytes = bytes_of(aggregates) - bytes_of(&needed);
+        // An expression may have far fewer values than it is estimated to.
+        let stored_keys = keys.iter().map(|key| &profile.columns[&key.id]).filter(|key| !key.is_computed);
+        let groups = stored_keys.map(|key| key.distinct).fold(0.0, f64::max);
+        let pays = profile.rows >= LEAST_ROWS
+            && groups >= CACHED_GROUPS.max(LEAST_REDUCTION * (offset + limit) as f64)
+            && saved_bytes >= bytes_of(&needed)
+            && self.rows_per_site(&path) * saved_bytes * BYTE_COST >= 2.0 * path.cost;
+        if !pays && self.environment.options.exaggeration % 2 == 0 {
+            return Ok(None);
+        }
+        self.rules().record(Rule::AggregatesAfterLimit);
+        let (chosen, renamed) = choosing.duplicate(self.columns);
+        let is_chosen = |key: &Column| {
+            let op = if is_never_null(rows, *key) { CompareOp::Eq } else { CompareOp::NotDistinct };
+            Expr::Compare(op, Box::new((*key).into()), Box::new(renamed[&key.id].into()))
+        };
+        let rows = Logical::clone(rows).join(JoinKind::Semi, chosen, Expr::all(keys.iter().map(is_chosen).collect()));
+        Ok(Some(limited(regrouped(input.clone(), rows), 0, limit)))
+    }
+}
+
+fn limited(input: Logical, offset: u64, limit: u64) -> Logical {
+    Logical::Limit { input: Box::new(input), offset, limit: Some(limit) }
+}
+
+/// Merges a projection with those directly beneath it, as far as that repeats no volatile or large expression.
+fn merge_projections(node: Logical) -> Logical {
+    let Logical::Project { input, exprs } = &node else { return node };
+    let Logical::Project { input, exprs: inner } = &**input else { return node };
+    let merged: Vec<_> = exprs.iter().map(|(column, expr)| (*column, substitute(expr.clone(), inner))).collect();
+    let is_safe = inner.iter().all(|(_, expr)| !expr.is_volatile())
+        && merged.iter().all(|(_, expr)| size(expr) <= LARGEST_MERGED_EXPRESSION);
+    if is_safe { merge_projections(Logical::clone(input).project(merged)) } else { node }
+}
+
+/// The grouping whose rows reach this node through nothing but sorts, filters and projections.
+fn grouping_beneath(node: &Logical) -> Option<&Logical> {
+    match node {
+        Logical::Aggregate { .. } => Some(node),
+        Logical::Sort { input, .. } | Logical::Filter { input, .. } | Logical::Project { input, .. } => {
+            grouping_beneath(input)
+        }
+        _ => None,
+    }
+}
+
+/// Has the projections above a grouping output its keys too.
+fn pass_on(node: &mut Logical, keys: &[Column]) {
+    if let Logical::Project { exprs, .. } = node {
+        exprs.retain(|(column, _)| !keys.contains(column));
+        exprs.extend(keys.iter().map(|&key| (key, key.into())));
+    }
+    if !matches!(node, Logical::Aggregate { .. }) {
+        node.inputs_mut().into_iter().for_each(|input| pass_on(input, keys));
+    }
+}
+
+/// Gives a grouping other rows, whose groups have all passed the filters above it already.
+fn regrouped(mut node: Logical, rows: Logical) -> Logical {
+    let is_grouping = matches!(node, Logical::Aggregate { .. });
+    let input = node.inputs_mut().remove(0);
+    *input = if is_grouping { rows } else { regrouped(input.take(), rows) };
+    if let Logical::Filter { input, .. } = node { *input } else { node }
+}
+
+/// Whether a column of some filtered and projected rows is a stored one that is declared NOT NULL.
+fn is_never_null(rows: &Logical, column: Column) -> bool {
+    match rows {
+        Logical::Scan(scan) => scan
+            .columns
+            .iter()
+            .any(|(own, source)| *own == column && matches!(source, ScanColumn::Stored(stored) if stored.not_null)),
+        Logical::Project { input, exprs } => {
+            substitute(column.into(), exprs).as_column().is_some_and(|source| is_never_null(input, source))
+        }
+        Logical::Filter { input, .. } => is_never_null(input, column),
+        _ => false,
+    }
+}
