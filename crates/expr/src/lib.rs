@@ -55,7 +55,7 @@ pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::Context;
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
-pub use functions::{MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};
+pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};
 pub use interest::{Interest, Wanted};
 pub use numeric::fit as fit_numeric;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};

@@ -13,7 +13,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 
-use crate::batch::flatten;
+use crate::batch::{flat_bytes, flatten};
 use crate::dictionary::TextDictionary;
 use crate::masks::{fill_nulls, take_bits, with_nulls_filled};
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
@@ -210,6 +210,45 @@ fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) 
     // SAFETY: each string was written where the one before it ended, and within the capacity.
     unsafe { bytes.set_len(filled) };
     (ends, bytes)
+}
+
+/// The rows of several arrays of flat text, numbered as if those lay end to end. Long strings are taken from where they
+/// are, since joining the arrays first would copy every byte twice.
+pub struct LongStrings<'a> {
+    strings: Vec<&'a str>,
+    nulls: Option<NullBuffer>,
+}
+
+impl<'a> LongStrings<'a> {
+    /// `None` unless every array is there and is flat text, and the strings are too long to be copied in strides.
+    pub fn of(arrays: impl Iterator<Item = Option<&'a ArrayRef>>) -> Option<Self> {
+        let arrays: Vec<&StringArray> = arrays.map(|array| array?.as_string_opt()).collect::<Option<_>>()?;
+        let rows = arrays.iter().map(|array| array.len()).sum();
+        if arrays.iter().map(|array| flat_bytes(array)).sum::<usize>() < rows * LONGEST_STRIDE {
+            return None;
+        }
+        let mut strings = Vec::with_capacity(rows);
+        arrays.iter().for_each(|array| strings.extend((0..array.len()).map(|row| array.value(row))));
+        Some(Self { strings, nulls: join_nulls(arrays.iter().map(|array| (array.nulls(), 0..array.len())), rows) })
+    }
+
+    pub fn take(&self, positions: &[u32]) -> Result<ArrayRef> {
+        const AHEAD: usize = 4;
+        let strings = look_up(&self.strings, positions, str::as_bytes);
+        let total = strings.iter().map(|string| string.len()).sum();
+        check_length(total)?;
+        let mut ends = Vec::with_capacity(strings.len() + 1);
+        let mut bytes = Vec::with_capacity(total);
+        ends.push(0);
+        for (row, string) in strings.iter().enumerate() {
+            strings.get(row + AHEAD).into_iter().for_each(|ahead| prefetch_start(ahead));
+            bytes.extend_from_slice(string);
+            ends.push(bytes.len() as i32);
+        }
+        let nulls = self.nulls.as_ref().map(|nulls| NullBuffer::new(take_bits(nulls.inner(), positions)));
+        // SAFETY: each pair of `ends` marks off one whole `str`.
+        Ok(unsafe { whole_strings::<Utf8Type>(ends, bytes, nulls) })
+    }
 }
 
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.

@@ -166,6 +166,8 @@ pub enum Rule {
     ParallelSeries,
     /// Aggregates each segment's rows before they move.
     PartialAggregation,
+    /// Groups long texts by their SHA-256, if only the number of distinct ones is wanted.
+    LongKeyDigests,
     /// Redistributes a grouping by those of its keys that a later grouping, window or join also needs.
     GroupingSubsetMotion,
     /// Moves the rows of many small groups once, and computes all their DISTINCT counts and sums in one operator.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int16Array, UInt32Array};
 use memory::packing::{NarrowBatch, NarrowColumn};
 use model::batch::{BATCH_BYTES, flatten};
+use model::copying::LongStrings;
 use model::dictionary::TextDictionary;
 use model::vocabulary::{Vocabulary, is_worth_keeping};
 use model::{Batch, Result};
@@ -22,6 +23,8 @@ use super::spool::compact_column;
 const MOST_MESSAGE_BYTES: usize = 2 * BATCH_BYTES;
 /// A row counts as at least this much, which bounds the positions that are made to sort very narrow ones.
 const LEAST_ROW_BYTES: usize = 8;
+/// A run of long strings is worth storing though it has few rows, so this many bytes of them count as a row.
+const STRING_BYTES_PER_ROW: usize = 32;
 
 pub struct Scatter {
     /// The number of rows for each target.
@@ -171,7 +174,8 @@ impl Scatter {
         }
         let messages = self.gather(&order, &cuts)?;
         let label = |((receiver, cut), message): ((usize, Range<usize>), NarrowBatch)| {
-            if partitions == 1 || cut.len() < least_partitioned_rows {
+            let bytes_per_column = message.string_bytes(0..cut.len()) / message.columns().len().max(1);
+            if partitions == 1 || cut.len() + bytes_per_column / STRING_BYTES_PER_ROW < least_partitioned_rows {
                 return (receiver, message);
             }
             let within_cut = |&end: &u32| ((end as usize).clamp(cut.start, cut.end) - cut.start) as u32;
@@ -210,6 +214,14 @@ impl Scatter {
         for _ in 0..sources.first().map_or(0, |(_, columns)| columns.len()) {
             let mut pieces: Vec<_> =
                 sources.iter_mut().filter_map(|(rows, columns)| Some((columns.next()?, *rows))).collect();
+            if let Some(strings) = LongStrings::of(pieces.iter().map(|(piece, _)| piece.as_array()))
+                && pieces.len() > 1
+            {
+                for (columns, positions) in outputs.iter_mut().zip(&positions) {
+                    columns.push(strings.take(positions.values())?.into());
+                }
+                continue;
+            }
             let whole = match &pieces[..] {
                 [_] => pieces.remove(0).0,
                 all => {

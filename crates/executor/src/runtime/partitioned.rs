@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use expr::Expr;
-use model::{Result, Rule, Rules};
+use model::{Layout, Result, Rule, Rules};
 use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing};
 
 use crate::Tuning;
@@ -43,8 +43,10 @@ pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
         }
         (Operator::Aggregate { keys, aggregates, partial: false }, [input]) if is_large(input) => {
             let keys: Vec<Expr> = keys.iter().map(|key| (*key).into()).collect();
-            let pays =
-                tuning.force_spill || aggregate::fills_buckets(aggregates, on_one_site(input), on_one_site(node));
+            let is_string = |key: &Expr| matches!(key.ty().layout(), Layout::Text | Layout::Bytes);
+            let by_strings = motion_keys(input).is_some_and(|keys| keys.iter().any(is_string));
+            let pays = tuning.force_spill
+                || aggregate::fills_buckets(aggregates, on_one_site(input), on_one_site(node), by_strings);
             motions.extend(motion_keys_among(input, keys.iter()).filter(|_| pays).map(|_| input.id));
         }
         (Operator::Join(join), [probe, build])

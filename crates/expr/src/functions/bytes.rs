@@ -12,7 +12,10 @@ use super::string::span;
 use super::{Overload, WRITTEN, function, ok, writer};
 use crate::ValueReader;
 use crate::value_formats::text::{read_escaped, read_hex, write_hex};
-use crate::vector::cell::{Cell, Written, check_size};
+use crate::vector::cell::{Cell, Written, append, check_size};
+
+/// Gives the SHA-256 of a text as it is held, so that equal texts have equal digests. No client can call it.
+pub const DIGEST: &str = "(digest)";
 
 pub const FUNCTIONS: &[Overload] = &[
     function("||", &[Bytea, Bytea], Bytea, |r| {
@@ -54,6 +57,7 @@ pub const FUNCTIONS: &[Overload] = &[
     writer("md5", &[Bytea], Text, md5).infallible(),
     function("sha224", &[Bytea], Bytea, |r| ok(Sha224::digest(r.bytes(0)).to_vec())).infallible(),
     function("sha256", &[Bytea], Bytea, |r| ok(Sha256::digest(r.bytes(0)).to_vec())).infallible(),
+    writer(DIGEST, &[Text], Bytea, |r, out| append(out, Sha256::digest(r.bytes(0))).and(WRITTEN)).infallible(),
     function("sha384", &[Bytea], Bytea, |r| ok(Sha384::digest(r.bytes(0)).to_vec())).infallible(),
     function("sha512", &[Bytea], Bytea, |r| ok(Sha512::digest(r.bytes(0)).to_vec())).infallible(),
     function("gen_random_uuid", &[], Uuid, |_| {

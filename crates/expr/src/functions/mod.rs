@@ -31,6 +31,7 @@ use memory::Global;
 use model::version::{self, FormatVersion, NEWEST};
 use model::{Element, Result, Type, Value};
 
+pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;

@@ -307,6 +307,11 @@ impl NarrowColumn {
         })
     }
 
+    /// The column as it is held, unless that is narrow.
+    pub fn as_array(&self) -> Option<&ArrayRef> {
+        if let Form::Array(array) = &self.0 { Some(array) } else { None }
+    }
+
     /// The offsets of flat text or bytes.
     fn offsets(&self) -> Option<&[i32]> {
         let Form::Array(array) = &self.0 else { return None };

@@ -11,6 +11,7 @@ mod after_limit;
 mod aggregate;
 mod chain;
 mod cte;
+mod digests;
 mod early_evaluation;
 mod fetch;
 mod interesting_keys;
@@ -76,12 +77,13 @@ pub struct Planner<'a> {
 /// If some columns turn out to be worth [fetching late](fetch), the rows are narrower than placement took them to be.
 /// So the plan is placed once more, without the weight of those columns.
 pub fn place(
-    root: Logical,
+    mut root: Logical,
     outputs: &[Column],
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
 ) -> Result<Path> {
+    digests::digest_long_keys(&mut root, outputs, columns, environment);
     let drops_rows =
         |node: &Logical| matches!(node, Logical::Limit { .. } | Logical::Window { .. } | Logical::Join { .. });
     let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)

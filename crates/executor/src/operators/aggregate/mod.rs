@@ -87,9 +87,9 @@ pub fn complete_with(node: &Node, setup: &Setup, buckets: Option<Arc<Buckets>>) 
 }
 
 /// Whether so many rows, which a complete aggregation makes into so many groups on one site, would all go to its buckets.
-pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64) -> bool {
+pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64, by_strings: bool) -> bool {
     if are_folds(aggregates) {
-        !partial::would_hold(rows as usize, groups as usize)
+        !partial::would_hold(rows as usize, groups as usize, by_strings)
     } else {
         groups >= by_buckets::LEAST_GROUPS
     }

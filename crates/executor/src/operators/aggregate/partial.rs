@@ -38,9 +38,10 @@ fn most_groups_before_buckets(rows: usize) -> usize {
     (rows / LEAST_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MOST_GROUPS)
 }
 
-/// Whether a table in front of the buckets would grow to hold all of these groups.
-pub fn would_hold(rows: usize, groups: usize) -> bool {
+/// Whether a table in front of the buckets would grow to hold all of these groups, and be worth it. Strings leave the cache sooner.
+pub fn would_hold(rows: usize, groups: usize, by_strings: bool) -> bool {
     groups <= most_groups_before_buckets(rows)
+        && (!by_strings || groups <= CACHED_GROUPS.max(rows / LEAST_ROWS_PER_UNCACHED_GROUP))
 }
 
 /// Where the groups of a partial aggregation go, which decides what it saves by removing a row.
