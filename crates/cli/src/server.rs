@@ -26,6 +26,7 @@ use crate::layout_file;
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
+pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
 const MOST_SESSION_THREADS: usize = 8;
@@ -110,7 +111,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     };
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
-    let control = runtime("control", CONTROL_THREADS).build()?;
+    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
     let sessions = runtime("session", threads).build()?;
     let visitors = runtime("console", 1).build()?;
@@ -144,8 +145,8 @@ async fn shrink_after_leading(coordinator: Arc<Coordinator>) {
         tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
         match coordinator.leadership() {
             Leadership::Here(_) => has_led = true,
-            Leadership::Elsewhere(_) if std::mem::take(&mut has_led) => {
-                // Its sessions and queries are ending meanwhile.
+            Leadership::Elsewhere(..) if std::mem::take(&mut has_led) => {
+                // The sessions that were forwarded to it are ending meanwhile.
                 tokio::time::sleep(SHRINK_AFTER).await;
                 on_every_thread(memory::flush_thread_cache).await;
                 memory::give_back_freed_pages();

@@ -8,11 +8,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Ticket};
+use admission::Demand;
 use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
-use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use leader::{ReadPreference, Route};
+use leader::{Admitted, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Plan};
@@ -31,6 +30,8 @@ const SMALL_HOLDING_BYTES: usize = 16 << 20;
 /// After a streamed query's last row, late reports are collected for this fraction of its running time.
 const GRACE_DIVISOR: u32 = 5;
 const LONGEST_GRACE: Duration = Duration::from_millis(100);
+/// An attempt that has run for longer waits to see whether a silent host comes back, rather than lose its work.
+const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
 
@@ -47,6 +48,8 @@ pub(crate) struct Attempt<'a> {
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
     pub delivery: &'a Delivery<'a>,
+    /// Whether it does something that giving it up would not undo.
+    pub has_effect: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
     pub is_load: bool,
@@ -102,11 +105,8 @@ impl Attempt<'_> {
         let need = self.memory_need(&sent_plan, sent_memory.size());
 
         self.record.queue(&planned, segments.len());
-        // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
-        self.find_routes(&segments, std::iter::repeat(false)).await?;
-        let work = Duration::from_nanos((planned.plan.cost / segments.len().max(1) as f64) as u64);
-        let _ticket = self.admit(work, need, segments.len()).await?;
-        let routes = self.find_routes(&segments, self.choose_mirrors(&segments, work)).await?;
+        let admitted = self.admit(&planned, need, &segments).await?;
+        let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
         let query = self.record.start();
@@ -152,40 +152,17 @@ impl Attempt<'_> {
         need
     }
 
-    /// Returns, for each segment, whether its mirror is preferred.
-    fn choose_mirrors(&self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
-        match self.read_preference {
-            ReadPreference::LessBusy if !segments.is_empty() => self.view.leader.choose_mirrors(segments, work),
-            preference => vec![preference == ReadPreference::Mirror; segments.len()],
-        }
-    }
-
-    async fn find_routes(
-        &self,
-        segments: &[SegmentId],
-        prefers_mirror: impl IntoIterator<Item = bool>,
-    ) -> Result<Vec<Route>> {
-        let find = async |segment, prefers_mirror| match self.read_preference {
-            ReadPreference::Primary => self.view.route(segment).await,
-            _ => self.view.leader.read_route(segment, prefers_mirror).await,
-        };
-        let routes: Vec<_> = std::iter::zip(segments, prefers_mirror).map(|(it, mirror)| find(*it, mirror)).collect();
-        try_join_all(routes).await
-    }
-
-    /// A query that runs only on the coordinator needs no ticket.
-    async fn admit(&self, work: Duration, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
-        if segments == 0 {
+    /// A query that runs only on the coordinator need not be admitted.
+    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: &[SegmentId]) -> Result<Option<Admitted>> {
+        if segments.is_empty() {
             return Ok(None);
         }
-        let demand = Demand {
-            memory,
-            work,
-            is_load: self.is_load,
-            blocks_others: self.view.blocks_others(),
-            is_probe: self.is_probe,
-        };
-        self.view.leader.admit(demand).await.map(Some)
+        let work = Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64);
+        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: false, is_probe: self.is_probe };
+        let ReadView { leader, snapshot, txn, .. } = self.view;
+        let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
+        leader.check_is_kept(snapshot)?;
+        Ok(Some(admitted))
     }
 
     fn job(
@@ -282,6 +259,10 @@ impl Attempt<'_> {
     ) -> Result<(Reports, bool)> {
         let mut root = root.fuse();
         let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
+        let may_use_other_copies = self.read_preference != ReadPreference::Primary && !self.has_effect;
+        let suspected =
+            tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));
+        let mut suspected = pin!(suspected.fuse());
         let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
         let mut reports = Vec::new();
         let mut is_root_done = false;
@@ -297,12 +278,15 @@ impl Attempt<'_> {
                     reports.push((Site::Coordinator, report?));
                     is_root_done = true;
                 }
+                in_time = &mut suspected, if may_use_other_copies => if in_time.is_ok() && !self.delivery.has_begun() {
+                    return Err(SqlError::interrupted("a host has fallen silent"));
+                },
                 // Even a segment that has reported may have rows still on their way. But a client that has seen some rows
                 // is better served by waiting for those than by an error.
                 segment = &mut lost => if !have_all_reported || !self.delivery.has_begun() {
                     return Err(match segment {
                         Some(segment) => participants.loss_of(segment),
-                        None => SqlError::interrupted("another coordinator took over"),
+                        None => SqlError::interrupted("the leading coordinator was lost"),
                     });
                 },
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     CommitStore, Declined, Heartbeat, Label, Member, Membership, OpenTransactions, PROBE_SILENCE, Preparation, Prepare,
-    Readiness, Replica, Report, Vote, Watermark, WorkPosition,
+    Readiness, Replica, Report, Vote, Watermark, WorkPosition, WriteSetDigest,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -66,6 +66,10 @@ impl CommitStore for Store {
 
     fn label(&self, txn: TxnId) -> Label {
         self.image.prepared.get(&txn)?.label.filter(|_| self.bug != Some(Bug::ApplyAnOutdatedWriteSet))
+    }
+
+    fn digest(&self, txn: TxnId) -> Option<WriteSetDigest> {
+        self.image.prepared.get(&txn).map(|writes| writes.digest(self.bug))
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
@@ -230,7 +234,6 @@ impl Process {
         self.replica.follow(heartbeat, &mut self.store)?;
         for (txn, writes) in self.store.applied.drain(..) {
             context.checker.applied(self.segment, txn, &writes);
-            context.checker.released(self.segment, txn, self.replica.me());
         }
         self.defers_backfill = heartbeat.defers_backfill;
         if self.replica.tenure() != tenure {
@@ -238,7 +241,6 @@ impl Process {
         }
         self.store.horizon = self.store.horizon.max(heartbeat.horizon);
         for txn in std::mem::take(&mut self.store.discarded) {
-            context.checker.released(self.segment, txn, self.replica.me());
             if self.store.image.chain.iter().all(|link| link.1 != txn) {
                 context.checker.discarded(self.segment, txn);
                 disk.files.remove(&txn);
@@ -313,7 +315,7 @@ impl Process {
                     work.followed = Some(after.tenure);
                 }
                 let last_held = work.follow(*after, changes);
-                context.checker.followed(self.segment, *txn, work);
+                context.checker.followed(*txn, work);
                 context.send(self.node(), request.from, Message::HasWork(*txn, *epoch, last_held));
                 Readiness::Ready
             }
@@ -336,6 +338,9 @@ impl Process {
         (txn, epoch): (TxnId, Epoch),
         writes: &WriteSet,
     ) -> Readiness {
+        if self.replica.knows_end_of(txn) && context.bug != Some(Bug::AcceptAnEndedTransaction) {
+            return Readiness::Refused;
+        }
         if !self.has_file(disk, txn) {
             return Readiness::Behind;
         }
@@ -413,7 +418,8 @@ impl Process {
         let Mirroring { tenure, through, .. } = *mirroring;
         let txn = mirroring.own.txn;
         let Membership { epoch, mirror, .. } = *self.replica.membership();
-        let is_behind = |work: &&Work| work.acknowledged < through && self.replica.tenure() == Some(tenure);
+        let is_current = self.replica.tenure() == Some(tenure) && !self.replica.knows_end_of(txn);
+        let is_behind = |work: &&Work| work.acknowledged < through && is_current;
         let (Some(work), Some(mirror)) = (self.store.work.get(&txn).filter(is_behind), mirror) else { return true };
         if mirroring.calling.0 != epoch {
             mirroring.calling = (epoch, context.now);
@@ -427,6 +433,16 @@ impl Process {
             context.send(self.node(), Node::Copy(self.segment, mirror.place), call);
         }
         false
+    }
+
+    /// A statement that is cancelled after it has bundled does not tell the mirror. The two then hold different work.
+    fn bundle_unheard(&mut self, context: &mut Context, txn: TxnId) {
+        if let Some((work, tenure)) = self.store.work.get_mut(&txn).zip(self.replica.tenure())
+            && work.is_mirrored
+            && context.random.random_bool(0.3)
+        {
+            work.append(None, context.checker.changed(self.segment, txn, tenure));
+        }
     }
 
     /// As `Store::prepare`.
@@ -446,12 +462,19 @@ impl Process {
 
     fn prepare(&mut self, context: &mut Context, disk: &Disk, leader: Node, call: &Prepare) -> Readiness {
         let readiness = self.replica.may_prepare(call, self.store.applied());
+        if readiness == Readiness::Ready {
+            self.bundle_unheard(context, call.txn);
+        }
         match readiness {
             // As in `Store::accept`, a record that has outlived its file is not voted for again.
             Readiness::Ready => match self.write_set(context.bug, call).filter(|_| disk.files.contains(&call.txn)) {
                 Some(writes) => {
                     self.store.image.prepared.insert(call.txn, writes.clone());
-                    let preparation = Preparation::new(&self.replica);
+                    let preparation = Preparation::new(
+                        &self.replica,
+                        call.txn,
+                        call.wants_digest.then(|| writes.digest(context.bug)),
+                    );
                     let began = context.now;
                     self.preparing.push(Preparing {
                         leader,
