@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(35) {
+        let body = match dice.below(41) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -218,6 +218,49 @@ impl Scope<'_> {
                 let regex = dice.pick(&["(.*) (.*)", "([a-p]+?)([0-9]*)", "([0-9]|a)+.", "^(.)[^1]*1", "[^a ]+"]);
                 let part = format!("length(substring(lower({text}) FROM '{regex}'))");
                 format!("{part}, CASE WHEN {} THEN {part} ELSE -{part} END FROM {from}{filter}", scope.condition())
+            }
+            34 => {
+                let rounded =
+                    format!("round(({} / {}::float8)::numeric, {})", key(), 1 + dice.below(40), dice.below(4));
+                format!("{id}, (({rounded} % 1000) * 1000)::int FROM {from}{filter}")
+            }
+            35 => {
+                let key = key();
+                format!("{key}, {key} % 5 * count(*) FROM {from}{filter} GROUP BY {key}, {key} % 5, {key}::text")
+            }
+            36 => {
+                let text = &outer.columns[3].sql;
+                let texts = format!("SELECT {text}, count(*) AS n FROM {from}{filter} GROUP BY 1");
+                dice.pick(&[
+                    format!("{} % 3, count(DISTINCT {text}) FROM {from}{filter} GROUP BY 1", key()),
+                    format!("n, count(*) FROM ({texts}) texts GROUP BY 1"),
+                    format!("{} % 3, length(string_agg(DISTINCT {text}, ',')) FROM {from}{filter} GROUP BY 1", key()),
+                ])
+            }
+            37 => {
+                let order = dice.pick(&[String::new(), "count(*) DESC,".to_owned(), format!("max({id}),")]);
+                let limit = format!("LIMIT {} OFFSET {}", 1 + dice.below(5), dice.below(3));
+                format!(
+                    "{}, {} FROM {from}{filter} GROUP BY 1 ORDER BY {order} 1 {limit}",
+                    key(),
+                    scope.aggregate(Integer)
+                )
+            }
+            38 => {
+                let order = format!("1{}, {}", self.direction(), outer.columns[1].sql);
+                let quotient = format!("9000 / nullif({} % 100, 0)", outer.columns[1].sql);
+                format!("{id}, {quotient} FROM {from}{filter} ORDER BY {order} LIMIT {}", 1 + dice.below(9))
+            }
+            39 => {
+                let text = &other.columns[3].sql;
+                let short =
+                    dice.pick(&["length(@)", "(@ LIKE '%1%')::int", "coalesce(length(@), 7)", "ascii(right(@, 1))"]);
+                format!(
+                    "{id}, {} FROM {from} {join} {} ON {other_id} = {}{filter}",
+                    short.replace('@', text),
+                    other.sql,
+                    key()
+                )
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

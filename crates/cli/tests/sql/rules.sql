@@ -16,6 +16,8 @@ CREATE TABLE long (id int, g int) DISTRIBUTED BY (id);
 INSERT INTO long SELECT n, n % 3 FROM generate_series(1, 300000) n;
 CREATE TABLE lopsided (id int, owner int) DISTRIBUTED BY (id);
 INSERT INTO lopsided SELECT n, CASE WHEN n % 20 < 11 THEN 0 WHEN n % 1000 < 999 THEN n % 5000 END FROM generate_series(1, 500000) n;
+CREATE TABLE notes (id int, topic int, body text) DISTRIBUTED BY (id);
+INSERT INTO notes SELECT n, (n * 7919::bigint % 100003)::int, repeat(md5((n % 150000)::text), 6) FROM generate_series(1, 200000) n;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -53,6 +55,10 @@ SELECT count(*) FROM fact WHERE amount::int = 3;
 SELECT count(*) FROM fact WHERE date_trunc('month', at) = '2024-03-01';
 -- does not fire: period_to_range
 SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
+-- fires: rounded_float_cast
+SELECT round((a / 8::float8)::numeric, 2), round((a / 2::float8)::numeric) FROM tiny;
+-- does not fire: rounded_float_cast
+SELECT round((a * 7.5::float8)::numeric, -1), trunc((a / 8::float8)::numeric, 2) FROM tiny;
 
 -- Rewrites of the logical plan.
 
@@ -372,6 +378,27 @@ UPDATE revised SET id = abs(id) WHERE id < 9 RETURNING *;
 UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
+-- fires: dependent_key_elimination
+SELECT tag, upper(tag), d, d + length(tag), count(*) FROM fact GROUP BY 1, 2, 3, 4;
+-- does not fire: dependent_key_elimination
+SELECT tag, d % 3 + length(tag), count(*) FROM fact GROUP BY 1, 2;
+-- fires: long_key_digests
+SELECT count(DISTINCT body) FROM notes;
+-- does not fire: long_key_digests
+SELECT max(body), count(*) FROM (SELECT DISTINCT body FROM notes) bodies;
+-- fires: fallible_projection_after_limit
+SELECT id, substr(body, 3, topic % 9), 1000000 / id FROM notes ORDER BY topic DESC, id LIMIT 5;
+-- does not fire: fallible_projection_after_limit
+SELECT id, 1000000 / id FROM notes ORDER BY 2, 1 LIMIT 5;
+-- fires: aggregates_after_limit
+SELECT topic, max(body), min(body) FROM notes GROUP BY 1 ORDER BY max(id) DESC LIMIT 5 OFFSET 2;
+-- does not fire: aggregates_after_limit
+SELECT topic, max(body) FROM notes GROUP BY 1 ORDER BY 2, 1 LIMIT 5;
+-- fires: early_text_evaluation
+SELECT sum(length(a.body) * b.id::bigint), count(*) FILTER (WHERE b.body LIKE '%ab%') FROM notes a JOIN notes b USING (topic);
+-- The expression is not NULL for a row that the join adds.
+-- does not fire: early_text_evaluation
+SELECT count(*) FILTER (WHERE b.body IS NULL) FROM long LEFT JOIN notes b ON topic = long.id;
 -- fires: late_materialization
 SELECT * FROM fact ORDER BY k, id LIMIT 5 OFFSET 20000;
 -- Every row survives.

@@ -176,6 +176,7 @@ impl Planner<'_> {
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         let is_worth_it = reduces || local_rows <= ALWAYS_PARTIAL_ROWS;
         if !is_decomposable || !is_worth_it || !self.rules().is_enabled(Rule::PartialAggregation) {
+            let input = self.without_repeats(input, grouping);
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
             return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
         }
@@ -196,6 +197,24 @@ impl Planner<'_> {
             );
         }
         ways
+    }
+
+    /// Has each site drop the rows that it has already seen, if every aggregate is DISTINCT and few rows would be left.
+    fn without_repeats(&self, input: Path, grouping: &Grouping) -> Path {
+        let Grouping { keys, aggregates, input_width, .. } = *grouping;
+        let ignores_repeats = |(_, call): &(Column, Aggregate)| call.distinct && !call.exprs().any(Expr::is_volatile);
+        if aggregates.is_empty() || !aggregates.iter().all(ignores_repeats) {
+            return input;
+        }
+        let read = &columns_of(aggregates.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
+        let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).collect_vec();
+        let groups = self.local_groups(&input, &columns, &grouping.input.group(&columns));
+        let reduces = 2.0 * groups.output.rows <= self.rows_per_site(&input);
+        let may_group = !columns.is_empty() && columns.iter().all(|column| equal_means_same(column.ty));
+        if !reduces || !may_group || !self.rules().is_enabled(Rule::PartialAggregation) {
+            return input;
+        }
+        self.partial_groups(input, columns, Vec::new(), input_width, groups).made_by(Rule::PartialAggregation)
     }
 
     /// Gathers partial groups, and completes them. The last site gets each group from every hub, not every segment.

@@ -33,7 +33,9 @@ fn long_texts(root: &mut Logical, environment: &Environment) -> ColumnSet {
     let mut long = ColumnSet::new();
     root.visit_mut(&mut |node| match node {
         Logical::Scan(scan) => {
-            for (column, source) in scan.columns.iter().filter(|(column, _)| column.ty == Type::Text) {
+            for (column, source) in
+                scan.columns.iter().filter(|(column, _)| matches!(column.ty, Type::Text | Type::Varchar(_)))
+            {
                 let ScanColumn::Stored(stored) = source else { continue };
                 let table = environment.statistics.get(&scan.table.id);
                 let statistics = table.and_then(|table| table.columns.get(&stored.number));

@@ -115,8 +115,12 @@ fn place_once(
         matches!(node, Logical::Delete { table, .. }
             if table.distribution == Distribution::Replicated && environment.narrow_segments(table).is_some())
     });
-    let may_evaluate_early = environment.rules().is_enabled(Rule::EarlyTextEvaluation)
-        && rewrite::contains(&root, &|node| matches!(node, Logical::Join { .. } | Logical::Window { .. }));
+    let moves_rows = |node: &Logical| match node {
+        Logical::Aggregate { aggregates, .. } => !aggregates.is_empty(),
+        _ => matches!(node, Logical::Join { .. } | Logical::Window { .. }),
+    };
+    let may_evaluate_early =
+        environment.rules().is_enabled(Rule::EarlyTextEvaluation) && rewrite::contains(&root, &moves_rows);
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,

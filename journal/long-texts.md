@@ -1,0 +1,37 @@
+# Long texts, and other cliffs of wide rows
+
+The `wide` workload ran many times faster than DuckDB, but its queries were known. To find what an unknown query would meet, 148 were written in the shapes of
+ClickBench, of the h2oai benchmark and of reports on parcels (`bench/benchmarks/shapes.txt`), and each one's processor time was compared with DuckDB's.
+Then 60 more were written, to see whether the cures were general.
+
+Most cliffs had one cause. DuckDB passes a pointer to a text, and we copy the text through every motion and into every hash table. So the cure is to
+not carry it.
+
+## Decisions
+
+| Rule | What it avoids | Processor ms, before and after |
+| --- | --- | --- |
+| `early_text_evaluation` | A text moves through a join only for its `length` or a LIKE to be computed above. | `join_and_search`: 4,287 and 583 |
+| `aggregates_after_limit` | `max(note)` is computed for a million groups, of which ten are shown. | `carried_by_max`: 6,661 and 333 |
+| `fallible_projection_after_limit` | `substr(note, ...)` is computed for every row beneath a top-N, because it can fail. | `first_with_snippet`: 1,104 and 18 |
+| `long_key_digests` | `count(DISTINCT payload)` moves and holds every payload. | `distinct_payloads`: 3,967 and 1,561 |
+| `dependent_key_elimination` | `GROUP BY url, lower(url)` computes, hashes and moves both. | `derived_text_keys`: 743 and 264 |
+
+The figures are for 2 million rows on 8 segments, on a busy machine.
+
+- **Errors of rows that are not returned are given up**, for tables of 100,000 rows or more. SQL does not promise them, and PostgreSQL does not raise them when an index
+  gives the order. Smaller tables fail exactly as PostgreSQL does, since there is little to gain there.
+- **Digests are SHA-256**, not a fast hash. Equal digests are taken for equal texts, so a user who chooses the texts must not be able to make two collide.
+  That makes them pay only from 128 bytes.
+- `early_text_evaluation` works on the finished plan, like [fetching late](late-materialization.md), and after it. A text that few rows need is better fetched.
+- `aggregates_after_limit` reads the table twice. It needs a stored column to show that the groups are many, because an expression's values are only guessed.
+
+Smaller cures: a partial aggregate of strings gives up sooner, since it copies what it holds; motions of many string keys are
+[partitioned once](partitioning-once.md); a join's cost leaves out the NULL keys that are dropped before they move; and `array_agg(DISTINCT ...)` drops repeats before they move.
+
+## What is left
+
+- Groupings into nearly as many groups as rows, on UUIDs or short strings, take 2.5 to 4 times DuckDB's processor time. So does one on a single `bigint`: rows
+  are hashed, moved and hashed again, and a parcel's events, which lie together in DuckDB's file, are spread over all segments.
+- `GROUP BY k LIMIT 10` with no order makes every group, where DuckDB stops early.
+- A look-up of more than 64 keys does not use Bloom filters.
