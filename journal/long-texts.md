@@ -25,6 +25,7 @@ The figures are for 2 million rows on 8 segments, on a busy machine.
   That makes them pay only from 128 bytes.
 - `early_text_evaluation` works on the finished plan, like [fetching late](late-materialization.md), and after it. A text that few rows need is better fetched.
 - `aggregates_after_limit` reads the table twice. It needs a stored column to show that the groups are many, because an expression's values are only guessed.
+- `first_groups` serves `GROUP BY k ORDER BY k LIMIT 10`, and the same with no order, by the operator that [drops rows beneath a rank](sorting-and-windows.md). It needed no new one.
 
 Smaller cures: a partial aggregate of strings gives up sooner, since it copies what it holds; motions of many string keys are
 [partitioned once](partitioning-once.md); a join's cost leaves out the NULL keys that are dropped before they move; and `array_agg(DISTINCT ...)` drops repeats before they move.
@@ -33,5 +34,5 @@ Smaller cures: a partial aggregate of strings gives up sooner, since it copies w
 
 - Groupings into nearly as many groups as rows, on UUIDs or short strings, take 2.5 to 4 times DuckDB's processor time. So does one on a single `bigint`: rows
   are hashed, moved and hashed again, and a parcel's events, which lie together in DuckDB's file, are spread over all segments.
-- `GROUP BY k LIMIT 10` with no order makes every group, where DuckDB stops early.
+- `DISTINCT k LIMIT 10` still scans all of `k`, and a LIMIT or EXISTS that its first row satisfies still has every worker of every segment read a block.
 - A look-up of more than 64 keys does not use Bloom filters.

@@ -184,6 +184,8 @@ pub enum Rule {
     FallibleProjectionAfterLimit,
     /// Finds the few groups that a limit keeps first, and computes costly aggregates for only those.
     AggregatesAfterLimit,
+    /// Drops rows before they are grouped, if their groups cannot be among the first few that a limit keeps.
+    FirstGroups,
     /// Scans a row id in the place of columns that are only carried, and fetches them where few rows are left.
     LateMaterialization,
     /// Computes short results from a long text where it is scanned, so that the text need not move.

@@ -394,6 +394,12 @@ SELECT id, 1000000 / id FROM notes ORDER BY 2, 1 LIMIT 5;
 SELECT topic, max(body), min(body) FROM notes GROUP BY 1 ORDER BY max(id) DESC LIMIT 5 OFFSET 2;
 -- does not fire: aggregates_after_limit
 SELECT topic, max(body) FROM notes GROUP BY 1 ORDER BY 2, 1 LIMIT 5;
+-- fires: first_groups
+SELECT topic, count(*), sum(id) FROM notes GROUP BY 1 ORDER BY 1 DESC LIMIT 5 OFFSET 2;
+-- fires: first_groups
+SELECT count(*), count(DISTINCT topic) FROM (SELECT DISTINCT topic FROM notes LIMIT 20) some_topics;
+-- does not fire: first_groups
+SELECT topic, count(*) FROM notes GROUP BY 1 HAVING sum(id) % 100 = 0 ORDER BY 1 LIMIT 5;
 -- fires: early_text_evaluation
 SELECT sum(length(a.body) * b.id::bigint), count(*) FILTER (WHERE b.body LIKE '%ab%') FROM notes a JOIN notes b USING (topic);
 -- The expression is not NULL for a row that the join adds.

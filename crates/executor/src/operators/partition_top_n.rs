@@ -14,7 +14,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
 use expr::SortKey;
 use memory::Reservation;
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Type};
 use parking_lot::Mutex;
 use plan::physical::{Node, PartitionTopN};
 
@@ -130,7 +130,11 @@ impl TopNTable {
 
 fn scores(column: &ArrayRef, plan: &PartitionTopN) -> Result<Vec<i64>> {
     let SortKey { descending, nulls_first, .. } = plan.sort_key;
-    Ok(Key::new(column)?.scores(Order { column: 0, descending, nulls_first }))
+    let mut key = Key::new(column)?;
+    if plan.sort_key.expr.ty() == Type::Uuid {
+        key.keep_first_lane();
+    }
+    Ok(key.scores(Order { column: 0, descending, nulls_first }))
 }
 
 struct Worker {
@@ -167,7 +171,8 @@ impl Worker {
             }
             Waiting { top_n_table: current.clone(), rows: SpoolWriter::new(Vec::new(), &setup.memory), entered: 0 }
         });
-        let count = input.rows().min(STEP_BYTES / (8 * usize::from(plan.last_rank)));
+        let most_rows = if keys.is_empty() { usize::MAX } else { STEP_BYTES / (8 * usize::from(plan.last_rank)) };
+        let count = input.rows().min(most_rows);
         self.pending.extend([input.slice(count, input.rows() - count), input.slice(0, count)]);
         self.pending.retain(|rows| rows.rows() > 0);
         let Some(rows) = projection.apply_to_next(&mut self.pending)? else { return Ok(()) };

@@ -116,6 +116,13 @@ impl Key {
         (if order.nulls_first { &before | &null } else { before }, &equal & &valid)
     }
 
+    /// Has [`scores`](Self::scores) go by the high half of a wide value, which suits values that are not small numbers.
+    pub fn keep_first_lane(&mut self) {
+        if let KeyValues::Lanes(lanes) = &mut self.values {
+            lanes.truncate(1);
+        }
+    }
+
     /// A number for each row, which never falls as rows rise in this order. Rows that differ may have the same.
     pub fn scores(&self, order: Order) -> Vec<i64> {
         let prefix = |string: &[u8]| {

@@ -7,8 +7,9 @@
 //!   read again, for the other aggregates of those groups alone.
 
 use expr::{Column, CompareOp, Expr};
+use model::catalog::TableColumn;
 use model::{Result, Rule};
-use plan::logical::{JoinKind, Logical, ScanColumn};
+use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
 
 use super::Planner;
 use crate::cost::CACHED_GROUPS;
@@ -103,7 +104,8 @@ impl Planner<'_> {
         self.rules().record(Rule::AggregatesAfterLimit);
         let (chosen, renamed) = choosing.duplicate(self.columns);
         let is_chosen = |key: &Column| {
-            let op = if is_never_null(rows, *key) { CompareOp::Eq } else { CompareOp::NotDistinct };
+            let is_never_null = stored_source(rows, *key).is_some_and(|(_, stored)| stored.not_null);
+            let op = if is_never_null { CompareOp::Eq } else { CompareOp::NotDistinct };
             Expr::Compare(op, Box::new((*key).into()), Box::new(renamed[&key.id].into()))
         };
         let rows = Logical::clone(rows).join(JoinKind::Semi, chosen, Expr::all(keys.iter().map(is_chosen).collect()));
@@ -155,17 +157,18 @@ fn regrouped(mut node: Logical, rows: Logical) -> Logical {
     if let Logical::Filter { input, .. } = node { *input } else { node }
 }
 
-/// Whether a column of some filtered and projected rows is a stored one that is declared NOT NULL.
-fn is_never_null(rows: &Logical, column: Column) -> bool {
+/// The stored column that a column of some filtered, projected or joined rows is.
+pub(super) fn stored_source(rows: &Logical, column: Column) -> Option<(&Scan, &TableColumn)> {
     match rows {
-        Logical::Scan(scan) => scan
-            .columns
-            .iter()
-            .any(|(own, source)| *own == column && matches!(source, ScanColumn::Stored(stored) if stored.not_null)),
-        Logical::Project { input, exprs } => {
-            substitute(column.into(), exprs).as_column().is_some_and(|source| is_never_null(input, source))
+        Logical::Scan(scan) => scan.columns.iter().find_map(|(own, source)| match source {
+            ScanColumn::Stored(stored) if *own == column => Some((scan, stored)),
+            _ => None,
+        }),
+        Logical::Project { input, exprs } => stored_source(input, substitute(column.into(), exprs).as_column()?),
+        Logical::Filter { input, .. } => stored_source(input, column),
+        Logical::Join { kind: JoinKind::Inner | JoinKind::Semi, left, right, .. } => {
+            stored_source(left, column).or_else(|| stored_source(right, column))
         }
-        Logical::Filter { input, .. } => is_never_null(input, column),
-        _ => false,
+        _ => None,
     }
 }

@@ -53,6 +53,7 @@ impl Planner<'_> {
         aggregates: Vec<(Column, Aggregate)>,
         home: Sites,
     ) -> Result<Choices> {
+        let first_groups = self.first_groups.take();
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
         let may_be_early = self.rules().is_enabled(Rule::EagerAggregation)
@@ -81,6 +82,10 @@ impl Planner<'_> {
             let expanded = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
             return self.plan_towards(expanded, home);
         }
+        let paths = match &first_groups {
+            Some(first) => paths.into_iter().map(|path| self.keep_first_groups(path, first, input_width)).collect(),
+            None => paths,
+        };
         let mut candidates = paths
             .into_iter()
             .flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping)))

@@ -14,6 +14,7 @@ mod cte;
 mod digests;
 mod early_evaluation;
 mod fetch;
+mod first_groups;
 mod interesting_keys;
 mod join_tree;
 mod leaves;
@@ -70,6 +71,8 @@ pub struct Planner<'a> {
     wide_scans: Vec<fetch::Stored>,
     /// The scanned columns that an earlier placement of this plan fetched late.
     deferred: ColumnSet,
+    /// Set by a limit, and taken by the grouping beneath it.
+    first_groups: Option<first_groups::FirstGroups>,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
@@ -138,6 +141,7 @@ fn place_once(
         may_fetch: deferred.is_some(),
         wide_scans: Vec::new(),
         deferred: deferred.unwrap_or_default(),
+        first_groups: None,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));

@@ -70,7 +70,7 @@ impl Planner<'_> {
             return self.plan_towards(cheaper, home);
         }
         let wanted = limit.map(|limit| limit.saturating_add(offset));
-        let Choices { mut profile, paths } = match input {
+        let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
             Logical::Sort { input, keys } => {
                 let kept = wanted.filter(|_| self.rules().try_fire(Rule::TopNSort));
                 self.sort(*input, keys, kept, home)?

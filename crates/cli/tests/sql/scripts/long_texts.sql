@@ -18,6 +18,18 @@ SELECT thread, count(*), max(body), min(sender) FROM mail GROUP BY 1 ORDER BY 2 
 SELECT thread, max(body) FROM mail GROUP BY 1 HAVING count(*) = 2 ORDER BY min(id) DESC LIMIT 3 OFFSET 5;
 SELECT id, substr(body, 30, id % 7), 1000000 / id FROM mail ORDER BY weight DESC LIMIT 3 OFFSET 1;
 
+-- A group that is among the first keeps all its rows, whether or not its key's first bytes tell it from others.
+SELECT thread, count(*), sum(id) FROM mail GROUP BY 1 ORDER BY 1 DESC LIMIT 4;
+SELECT thread, id % 2, count(*) FROM mail GROUP BY 1, 2 ORDER BY 1, 3, 2 LIMIT 7 OFFSET 100;
+-- A group that had lost a row would divide by zero.
+SELECT sender, 10 / (count(*) - 1) FROM mail GROUP BY 1 ORDER BY 1 LIMIT 3;
+SELECT DISTINCT sender FROM mail ORDER BY 1 DESC LIMIT 3;
+SELECT count(*), min(n), max(n) FROM (SELECT sender, count(*) AS n FROM mail GROUP BY 1 LIMIT 9) any_nine;
+CREATE TABLE tokens AS SELECT id, md5(thread::text)::uuid AS token FROM mail;
+ANALYZE tokens;
+SELECT token, count(*) FROM tokens GROUP BY 1 ORDER BY 1 LIMIT 3;
+SELECT token, count(*) FROM tokens GROUP BY 1 ORDER BY 1 DESC LIMIT 3;
+
 -- What is computed beneath an outer join must be NULL for the rows that the join adds.
 SELECT count(length(b.body)), sum(coalesce(length(b.body), 1)), count(*) FILTER (WHERE b.sender IS NULL)
 FROM mail a LEFT JOIN mail b ON b.thread = a.id;
