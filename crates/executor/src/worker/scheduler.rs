@@ -156,6 +156,7 @@ impl Pool {
 }
 
 /// Starts the tasks of one query.
+#[derive(Clone)]
 pub struct Spawner {
     pool: Arc<Pool>,
     usage: Arc<Usage>,

@@ -9,6 +9,7 @@
 mod all_gather;
 mod collector;
 mod in_step;
+mod read_ahead;
 mod receive;
 mod route;
 mod send;

@@ -10,6 +10,7 @@ use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::collector::Collectors;
 use super::in_step::InStep;
+use super::read_ahead::read_ahead;
 use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
 use crate::rowset::coalesce::coalesce;
@@ -81,14 +82,19 @@ pub fn listen(
     }
     if senders.len() > 1 && local.loading.contains(&node.id) {
         let mut in_step = InStep::new(receiver, senders.len(), local.grid.has_relays());
-        return Ok(vec![stream::generate(|output| async move {
+        let rows = stream::generate(|output| async move {
             while let Some(message) = in_step.next().await? {
                 for batch in usual_batches(message) {
                     output.emit(batch).await;
                 }
             }
             Ok(())
-        })]);
+        });
+        let is_elastic = local.around_parsers.contains(&node.id)
+            && (leg == Leg::Second || !local.grid.has_relays())
+            && local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
+        let memory = local.meter(node).memory.clone();
+        return Ok(vec![if is_elastic { read_ahead(rows, local.tasks.clone(), memory) } else { rows }]);
     }
     let receiver = Arc::new(receiver);
     let worker = |_| widen(messages_of(receiver.clone()));
