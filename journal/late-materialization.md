@@ -73,7 +73,7 @@ queries an hour, no failure, and the same 4.7 seconds.
 
 ## What is left
 
-- A filter that can fail, such as a division, keeps the bound from the scan. An output that can fail [no longer does](long-texts.md).
+- An expression that can fail, such as a division or a cast, stays beneath the sort so that it [fails as it does in PostgreSQL](long-texts.md). It is computed for every row, and it keeps the bound from the scan.
 - A bound does not cross a motion or reach a join's build side. Nothing is fetched through UNION ALL, a stored WITH query or a grouping, nor in an UPDATE or DELETE.
 - The planner does not know what the totals save, so admission still judges those queries by a scan of their columns. A block with one deleted row is scanned.
 - Rows that an outer join extended with NULLs all go to one segment to be fetched.

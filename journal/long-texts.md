@@ -13,19 +13,19 @@ not carry it.
 | --- | --- | --- |
 | `early_text_evaluation` | A text moves through a join only for its `length` or a LIKE to be computed above. | `join_and_search`: 4,287 and 583 |
 | `aggregates_after_limit` | `max(note)` is computed for a million groups, of which ten are shown. | `carried_by_max`: 6,661 and 333 |
-| `fallible_projection_after_limit` | `substr(note, ...)` is computed for every row beneath a top-N, because it can fail. | `first_with_snippet`: 1,104 and 18 |
 | `long_key_digests` | `count(DISTINCT payload)` moves and holds every payload. | `distinct_payloads`: 3,967 and 1,561 |
 | `dependent_key_elimination` | `GROUP BY url, lower(url)` computes, hashes and moves both. | `derived_text_keys`: 743 and 264 |
 
 The figures are for 2 million rows on 8 segments, on a busy machine.
 
-- **Errors of rows that are not returned are given up**, for tables of 100,000 rows or more. SQL does not promise them, and PostgreSQL does not raise them when an index
-  gives the order. Smaller tables fail exactly as PostgreSQL does, since there is little to gain there.
+- **No error is given up.** 67fd8858 computed expressions that can fail only for the rows that a top-N of a large table keeps, which took `first_with_snippet` from
+  1,104 ms to 18. It was removed, because such a query must fail where PostgreSQL does. Only what is proven not to fail is put off, and more functions now have that proof.
 - **Digests are SHA-256**, not a fast hash. Equal digests are taken for equal texts, so a user who chooses the texts must not be able to make two collide.
   That makes them pay only from 128 bytes.
 - `early_text_evaluation` works on the finished plan, like [fetching late](late-materialization.md), and after it. A text that few rows need is better fetched.
 - `aggregates_after_limit` reads the table twice. It needs a stored column to show that the groups are many, because an expression's values are only guessed.
 - `first_groups` serves `GROUP BY k ORDER BY k LIMIT 10`, and the same with no order, by the operator that [drops rows beneath a rank](sorting-and-windows.md). It needed no new one.
+  `any_ten_groups` went from 395 ms to 83.
 
 Smaller cures: a partial aggregate of strings gives up sooner, since it copies what it holds; motions of many string keys are
 [partitioned once](partitioning-once.md); a join's cost leaves out the NULL keys that are dropped before they move; and `array_agg(DISTINCT ...)` drops repeats before they move.

@@ -180,8 +180,6 @@ pub enum Rule {
     TopNSort,
     /// Applies a limit on each segment before the rows are gathered.
     PartialLimit,
-    /// Computes an expression that can fail only for the rows that a top-N keeps of a large table.
-    FallibleProjectionAfterLimit,
     /// Finds the few groups that a limit keeps first, and computes costly aggregates for only those.
     AggregatesAfterLimit,
     /// Drops rows before they are grouped, if their groups cannot be among the first few that a limit keeps.

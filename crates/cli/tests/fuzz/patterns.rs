@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(41) {
+        let body = match dice.below(40) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -247,11 +247,6 @@ impl Scope<'_> {
                 )
             }
             38 => {
-                let order = format!("1{}, {}", self.direction(), outer.columns[1].sql);
-                let quotient = format!("9000 / nullif({} % 100, 0)", outer.columns[1].sql);
-                format!("{id}, {quotient} FROM {from}{filter} ORDER BY {order} LIMIT {}", 1 + dice.below(9))
-            }
-            39 => {
                 let text = &other.columns[3].sql;
                 let short =
                     dice.pick(&["length(@)", "(@ LIKE '%1%')::int", "coalesce(length(@), 7)", "ascii(right(@, 1))"]);

@@ -386,10 +386,6 @@ SELECT tag, d % 3 + length(tag), count(*) FROM fact GROUP BY 1, 2;
 SELECT count(DISTINCT body) FROM notes;
 -- does not fire: long_key_digests
 SELECT max(body), count(*) FROM (SELECT DISTINCT body FROM notes) bodies;
--- fires: fallible_projection_after_limit
-SELECT id, substr(body, 3, topic % 9), 1000000 / id FROM notes ORDER BY topic DESC, id LIMIT 5;
--- does not fire: fallible_projection_after_limit
-SELECT id, 1000000 / id FROM notes ORDER BY 2, 1 LIMIT 5;
 -- fires: aggregates_after_limit
 SELECT topic, max(body), min(body) FROM notes GROUP BY 1 ORDER BY max(id) DESC LIMIT 5 OFFSET 2;
 -- does not fire: aggregates_after_limit
@@ -400,6 +396,10 @@ SELECT topic, count(*), sum(id) FROM notes GROUP BY 1 ORDER BY 1 DESC LIMIT 5 OF
 SELECT count(*), count(DISTINCT topic) FROM (SELECT DISTINCT topic FROM notes LIMIT 20) some_topics;
 -- does not fire: first_groups
 SELECT topic, count(*) FROM notes GROUP BY 1 HAVING sum(id) % 100 = 0 ORDER BY 1 LIMIT 5;
+-- does not fire: aggregates_after_limit
+SELECT topic, max(body), min(1000000 / id) FROM notes GROUP BY 1 ORDER BY max(id) DESC LIMIT 5;
+-- does not fire: first_groups
+SELECT topic, min(1000000 / id) FROM notes GROUP BY 1 ORDER BY 1 LIMIT 5;
 -- fires: early_text_evaluation
 SELECT sum(length(a.body) * b.id::bigint), count(*) FILTER (WHERE b.body LIKE '%ab%') FROM notes a JOIN notes b USING (topic);
 -- The expression is not NULL for a row that the join adds.

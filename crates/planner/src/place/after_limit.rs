@@ -1,10 +1,9 @@
-//! Puts off, until after a limit, the work that only the rows which it keeps need.
+//! Puts off, until after a limit, the aggregates that only the groups which it keeps need.
 //!
-//! - An expression that can fail is computed after a top-N of a large table. Beneath the sort it would read its columns
-//!   in every row, and keep the top-N's bound from the scan. The price is that a row which is not in the result raises no
-//!   error, as it does not in PostgreSQL if an index gives the order.
-//! - Of very many groups, the few that a limit keeps are found by just the aggregates that choose them. The table is then
-//!   read again, for the other aggregates of those groups alone.
+//! Of very many groups, the few that a limit keeps are found by just the aggregates that choose them. The table is then
+//! read again, for the other aggregates of those groups alone.
+//!
+//! Invariant: nothing that is left uncomputed could have failed.
 
 use expr::{Column, CompareOp, Expr};
 use model::catalog::TableColumn;
@@ -13,15 +12,14 @@ use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
 
 use super::Planner;
 use crate::cost::CACHED_GROUPS;
-use crate::rewrite::{FEW_ROWS, contains, is_cheap_to_repeat, postpone_expressions, prune};
-use crate::scalar::{columns_of, ids, size, substitute};
+use crate::rewrite::{is_cheap_to_repeat, prune};
+use crate::scalar::{columns_of, ids, substitute};
 
 /// With fewer rows than this, there is too little work to be worth putting off.
 const LEAST_ROWS: f64 = 100e3;
+const MOST_GROUPS: u64 = 100_000;
 /// The limit must keep no more than one in so many.
 const LEAST_REDUCTION: f64 = 100.0;
-/// Two projections are not merged if an expression would have more nodes than this.
-const LARGEST_MERGED_EXPRESSION: usize = 100;
 /// What grouping a row costs besides its keys and arguments, in the bytes of those that would cost as much.
 const ROW_BYTES: f64 = 32.0;
 /// The same for an aggregate that needs its group's values together.
@@ -31,42 +29,23 @@ const BYTE_COST: f64 = 2.0;
 
 impl Planner<'_> {
     /// Returns a plan that has the same rows as this limit and does less beneath it, if there is one.
-    pub(super) fn with_work_after_limit(
+    pub(super) fn with_aggregates_after_limit(
         &mut self,
         input: &Logical,
         offset: u64,
         limit: u64,
     ) -> Result<Option<Logical>> {
-        let wanted = limit.saturating_add(offset);
-        if wanted > FEW_ROWS || self.is_in_recursion() {
+        if limit.saturating_add(offset) > MOST_GROUPS || self.is_in_recursion() {
             return Ok(None);
         }
-        match self.with_fallible_projection_after(input, offset, limit) {
-            None => self.with_aggregates_after(input, offset, limit),
-            found => Ok(found),
-        }
-    }
-
-    fn with_fallible_projection_after(&self, input: &Logical, offset: u64, limit: u64) -> Option<Logical> {
-        let Logical::Sort { input, keys } = input else { return None };
-        let reduces = |node: &Logical| matches!(node, Logical::Aggregate { .. } | Logical::Limit { .. });
-        let least_rows = LEAST_ROWS.max(LEAST_REDUCTION * (offset + limit) as f64);
-        let is_large = |node: &Logical| matches!(node, Logical::Scan(scan) if self.stored_rows(scan) >= least_rows);
-        if !matches!(**input, Logical::Project { .. }) || contains(input, &reduces) || !contains(input, &is_large) {
-            return None;
-        }
-        let mut input = merge_projections(Logical::clone(input));
-        let try_fire = || self.rules().try_fire(Rule::FallibleProjectionAfterLimit);
-        let outputs = postpone_expressions(&mut input, keys, Expr::can_fail, try_fire)?;
-        Some(limited(Logical::Sort { input: Box::new(input), keys: keys.clone() }, offset, limit).project(outputs))
-    }
-
-    fn with_aggregates_after(&mut self, input: &Logical, offset: u64, limit: u64) -> Result<Option<Logical>> {
         let Some(Logical::Aggregate { input: rows, keys, aggregates }) = grouping_beneath(input) else {
             return Ok(None);
         };
-        let is_possible =
-            !keys.is_empty() && !aggregates.is_empty() && is_cheap_to_repeat(rows) && !input.is_volatile();
+        let is_possible = !keys.is_empty()
+            && !aggregates.is_empty()
+            && is_cheap_to_repeat(rows)
+            && !input.is_volatile()
+            && !can_fail(input);
         if !is_possible || !self.rules().is_enabled(Rule::AggregatesAfterLimit) {
             return Ok(None);
         }
@@ -117,14 +96,14 @@ fn limited(input: Logical, offset: u64, limit: u64) -> Logical {
     Logical::Limit { input: Box::new(input), offset, limit: Some(limit) }
 }
 
-/// Merges a projection with those directly beneath it, as far as that repeats no volatile or large expression.
-fn merge_projections(node: Logical) -> Logical {
-    let Logical::Project { input, exprs } = &node else { return node };
-    let Logical::Project { input, exprs: inner } = &**input else { return node };
-    let merged: Vec<_> = exprs.iter().map(|(column, expr)| (*column, substitute(expr.clone(), inner))).collect();
-    let is_safe = inner.iter().all(|(_, expr)| !expr.is_volatile())
-        && merged.iter().all(|(_, expr)| size(expr) <= LARGEST_MERGED_EXPRESSION);
-    if is_safe { merge_projections(Logical::clone(input).project(merged)) } else { node }
+/// Whether a plan computes anything that can fail, other than the filters of the rows that it groups.
+fn can_fail(node: &Logical) -> bool {
+    let has_fallible_aggregate =
+        matches!(node, Logical::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, it)| it.can_fail()));
+    let is_always_computed = matches!(node, Logical::Filter { input, .. } if grouping_beneath(input).is_none());
+    has_fallible_aggregate
+        || !is_always_computed && node.exprs().into_iter().any(Expr::can_fail)
+        || node.inputs().into_iter().any(can_fail)
 }
 
 /// The grouping whose rows reach this node through nothing but sorts, filters and projections.

@@ -3,7 +3,7 @@
 //! Each site keeps the rows that have one of its first few values of that key. A group that is among the first of all is
 //! among the first of each site, so it keeps all its rows. Without an order any groups will do, so one is made up.
 //!
-//! Invariant: a group that has lost rows comes after the limit's last group, and nothing that can fail is computed from it.
+//! Invariant: a group that has lost rows comes after the limit's last group, and nothing that is computed from it can fail.
 
 use expr::{Column, Expr, SortKey};
 use model::Rule;
@@ -80,7 +80,9 @@ fn grouping_key(node: &Logical, expr: Expr) -> Option<(Column, &Logical)> {
         Logical::Project { input, exprs } if !exprs.iter().any(|(_, expr)| expr.can_fail()) => {
             grouping_key(input, substitute(expr, exprs))
         }
-        Logical::Aggregate { input, keys, .. } => Some((expr.as_column().filter(|key| keys.contains(key))?, input)),
+        Logical::Aggregate { input, keys, aggregates } if !aggregates.iter().any(|(_, it)| it.can_fail()) => {
+            Some((expr.as_column().filter(|key| keys.contains(key))?, input))
+        }
         _ => None,
     }
 }

@@ -65,7 +65,7 @@ impl Planner<'_> {
             return self.plan_towards(input, home);
         }
         if let Some(limit) = limit
-            && let Some(cheaper) = self.with_work_after_limit(&input, offset, limit)?
+            && let Some(cheaper) = self.with_aggregates_after_limit(&input, offset, limit)?
         {
             return self.plan_towards(cheaper, home);
         }

@@ -24,7 +24,7 @@ use plan::logical::{Logical, ScanColumn};
 pub use aggregates::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
 pub use outer_joins::full_to_left;
 pub use prune::prune;
-pub use pushdown::{FEW_ROWS, Pushdown, postpone_expressions};
+pub use pushdown::Pushdown;
 pub use updates::carry_only_changes;
 
 use crate::scalar::ColumnSet;

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use expr::{Column, Context, Expr, SortKey};
+use expr::{Column, Context, Expr};
 use itertools::Itertools;
 use model::{Rule, Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -18,7 +18,7 @@ use crate::subquery_joins::{is_gate, joins_subquery};
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
 const GROWTH: usize = 100;
 /// A top-N of no more rows than this can afford to hold an expression's arguments instead of its result.
-pub const FEW_ROWS: u64 = 100_000;
+const FEW_ROWS: u64 = 100_000;
 
 pub struct Pushdown<'a> {
     pub context: &'a Context,
@@ -341,9 +341,7 @@ fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown)
             limited(*input, offset, limit, pushdown).project(exprs)
         }
         Logical::Sort { mut input, keys } if is_few && !pushdown.has_subqueries => {
-            let outputs = postpone_expressions(&mut input, &keys, is_harmless_on_text, || {
-                rules.try_fire(Rule::ProjectionAfterLimit)
-            });
+            let outputs = postpone_text_expressions(&mut input, &columns_of(keys.iter().map(|key| &key.expr)), rules);
             let first = Logical::Limit { input: Box::new(Logical::Sort { input, keys }), offset, limit };
             match outputs {
                 Some(outputs) => first.project(outputs),
@@ -354,32 +352,22 @@ fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown)
     }
 }
 
-fn is_harmless_on_text(expr: &Expr) -> bool {
-    let mut reads_text = false;
-    expr.visit(&mut |part| reads_text |= part.as_column().is_some_and(|it| it.ty.layout().width().is_none()));
-    reads_text && !expr.can_fail()
-}
-
-/// Has a projection beneath a top-N pass on the arguments of the chosen expressions, unless the sort needs their results.
+/// Has a projection beneath a top-N pass on the arguments of its expressions of text, unless the sort needs their results.
 /// Returns the projection that makes the same columns above the limit. The arguments can then be fetched late, too.
-pub fn postpone_expressions(
-    node: &mut Logical,
-    keys: &[SortKey],
-    is_chosen: impl Fn(&Expr) -> bool,
-    try_fire: impl FnOnce() -> bool,
-) -> Option<Vec<(Column, Expr)>> {
+fn postpone_text_expressions(node: &mut Logical, sort_keys: &ColumnSet, rules: &Rules) -> Option<Vec<(Column, Expr)>> {
     let Logical::Project { input, exprs } = node else { return None };
-    let sort_keys = columns_of(keys.iter().map(|key| &key.expr));
     let available = input.outputs();
     let own = ids(&available);
+    let texts: ColumnSet = available.iter().filter(|it| it.ty.layout().width().is_none()).map(|it| it.id).collect();
     let can_wait = |(column, expr): &(Column, Expr)| {
         expr.as_column().is_none()
             && !sort_keys.contains(&column.id)
             && expr.columns().is_subset(&own)
-            && is_chosen(expr)
+            && !expr.columns().is_disjoint(&texts)
+            && !expr.can_fail()
             && !expr.is_volatile()
     };
-    if !exprs.iter().any(can_wait) || !try_fire() {
+    if !exprs.iter().any(can_wait) || !rules.try_fire(Rule::ProjectionAfterLimit) {
         return None;
     }
     let outputs =

@@ -16,7 +16,10 @@ SELECT count(*) FROM (SELECT body FROM mail GROUP BY body HAVING body LIKE 'a%' 
 -- The groups that a limit keeps include the one whose key is NULL.
 SELECT thread, count(*), max(body), min(sender) FROM mail GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 4;
 SELECT thread, max(body) FROM mail GROUP BY 1 HAVING count(*) = 2 ORDER BY min(id) DESC LIMIT 3 OFFSET 5;
-SELECT id, substr(body, 30, id % 7), 1000000 / id FROM mail ORDER BY weight DESC LIMIT 3 OFFSET 1;
+-- A row or a group that the limit leaves out still fails.
+SELECT id, 1000000 / (id - 5000) FROM mail ORDER BY weight DESC LIMIT 3;
+SELECT thread, max(body), max(1 / (id - 5000)) FROM mail GROUP BY 1 ORDER BY max(id) DESC LIMIT 3;
+SELECT thread, max(body), 1 / (min(id) - 5000) FROM mail GROUP BY 1 ORDER BY max(id) DESC LIMIT 3;
 
 -- A group that is among the first keeps all its rows, whether or not its key's first bytes tell it from others.
 SELECT thread, count(*), sum(id) FROM mail GROUP BY 1 ORDER BY 1 DESC LIMIT 4;
