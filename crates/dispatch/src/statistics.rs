@@ -65,7 +65,9 @@ impl Statistics {
         let mut tables = self.tables.lock();
         if tables.len() > 2 * catalog.relation_count() {
             let live: HashSet<_> = catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
-            tables.retain(|storages, _| live.contains(storages));
+            let partitions: HashSet<_> = live.iter().flatten().collect();
+            let is_live_partition = |storages: &Storages| matches!(&storages[..], [only] if partitions.contains(only));
+            tables.retain(|storages, _| live.contains(storages) || is_live_partition(storages));
         }
         tables.entry(storages).or_default().clone()
     }
@@ -75,8 +77,14 @@ impl Statistics {
     }
 
     pub async fn of(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
+        // The target of an UPDATE may have been pruned, and its filters would then be counted twice.
+        let whole = view.catalog.get(table.id).and_then(|relation| view.catalog.table_of(relation));
+        let table = whole.as_deref().unwrap_or(table);
         let storages: Storages = table.storages().collect();
-        let own_rows = view.work.changed_rows.get(&storages).copied().unwrap_or(0);
+        // Rows of a partition are also its table's, and the other way round.
+        let own: HashSet<_> = storages.iter().collect();
+        let own_writes = view.work.changed_rows.iter().filter(|(written, _)| written.iter().any(|it| own.contains(it)));
+        let own_rows: u64 = own_writes.map(|(_, rows)| rows).sum();
         let now = view.snapshot.rows_changed(&storages);
         let entry = self.entry(storages, &view.catalog);
         let mut known = entry.lock().await;
