@@ -98,3 +98,8 @@ There, each segment gets only 12 MB, so training its compressors and touching fr
 
 Filling `scattered` by SQL at 40 million rows had become dearer with the paged dictionaries and Bloom filters, and less than half of that was taken back.
 In five alternating runs on a VM whose speed varied, it took 17% more processor time than release 0.1 before these changes, and 10% more after.
+
+**Receiving while a block is encoded.** On an idle machine of 32 cores the wide load ran at 320 MB/s and used only a fifth of them. A writer stops receiving while it
+encodes a block, and every parser then waits for it. So a second task now receives up to 8 MiB ahead, in borrowed memory, under `elastic_motion_buffers`.
+In three alternating runs of 1.2 GB on a heavily loaded machine, it gave 190, 208 and 203 MB/s against 180, 181 and 172, for about the same processor time.
+It was not timed on an idle machine, nor on 192 segments.

@@ -32,6 +32,8 @@ Smaller cures: a partial aggregate of strings gives up sooner, since it copies w
 
 ## What is left
 
+Of the first 148 queries, 34 took over twice DuckDB's processor time at first, and 25 partway through this work. Of the 60 later ones 17 did, before `first_groups`.
+
 - Groupings into nearly as many groups as rows, on UUIDs or short strings, take 2.5 to 4 times DuckDB's processor time. So does one on a single `bigint`: rows
   are hashed, moved and hashed again, and a parcel's events, which lie together in DuckDB's file, are spread over all segments.
 - `DISTINCT k LIMIT 10` still scans all of `k`, and a LIMIT or EXISTS that its first row satisfies still has every worker of every segment read a block.

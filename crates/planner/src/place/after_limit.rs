@@ -77,7 +77,7 @@ impl Planner<'_> {
             && groups >= CACHED_GROUPS.max(LEAST_REDUCTION * (offset + limit) as f64)
             && saved_bytes >= bytes_of(&needed)
             && self.rows_per_site(&path) * saved_bytes * BYTE_COST >= 2.0 * path.cost;
-        if !pays && self.environment.options.exaggeration % 2 == 0 {
+        if !pays && self.environment.options.exaggeration.is_multiple_of(2) {
             return Ok(None);
         }
         self.rules().record(Rule::AggregatesAfterLimit);
