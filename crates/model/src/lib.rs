@@ -27,6 +27,7 @@ mod types;
 mod value;
 pub mod version;
 pub mod vocabulary;
+pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
@@ -35,6 +36,6 @@ pub use ids::*;
 pub use lock::LockMode;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
-pub use snapshot::{OwnWrites, SegmentStamp};
+pub use snapshot::{OwnWrites, SegmentStamp, Since};
 pub use types::{Layout, Registry, Type};
 pub use value::{Interval, Numeric, Value};

@@ -5,14 +5,14 @@ use std::time::SystemTime;
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Partitioning, TableColumn};
-use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId};
+use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError, StorageId};
 
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
-    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableRef,
+    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Window};
@@ -144,7 +144,7 @@ model::formats! {
         19 => Recursive { 0 => cte: CteId, 1 => columns: Vec<Column>, 2 => distinct: bool },
         20 => Motion(0 => motion: Motion),
         21 => OnlyOn(0 => segment_id: SegmentId),
-        22 => Delete { 0 => table: TableRef, 1 => row_id: Column },
+        22 => Delete { 0 => table: TableRef, 1 => row_id: Column, #[since(V2)] 2 => if_repeated: Option<SqlError> },
         23 => Insert {
             0 => table: TableRef,
             1 => values: Vec<(ColumnNumber, Column)>,
@@ -161,6 +161,7 @@ model::formats! {
         2 => segments: u16,
         3 => is_replicated: bool,
         #[since(V2)] 4 => indexed: Vec<ColumnNumber>,
+        #[since(V2)] 5 => since: Option<Since>,
     }
 
     struct Scan {
@@ -227,7 +228,10 @@ model::formats! {
         2 => residual: Option<Expr>,
         3 => runtime_filters: Vec<RuntimeFilter>,
         4 => emptiness_exchange: Option<MotionId>,
+        #[since(V2)] 130 => table_broadcast: Option<TableBroadcast>,
     }
+
+    struct TableBroadcast { 0 => motion: MotionId, 1 => expected_bytes: u64 }
 
     struct JoinKey { 0 => probe: Expr, 1 => build: Expr, 2 => nulls_equal: bool }
 

@@ -7,7 +7,7 @@
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Partitioning, TableColumn};
-use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
+use model::{ColumnNumber, MotionId, SegmentId, Since, Site, SqlError, StorageId};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::{Checkpoint, CopyOptions, Grid, LoadFile, Window};
@@ -134,10 +134,12 @@ pub enum Operator {
     Checkpoint(Checkpoint),
     /// Runs its input to the end on every site, and outputs it only on this one: one copy of replicated rows.
     OnlyOn(SegmentId),
-    /// Runs on the segment that holds each row, and drops rows that this statement has already deleted.
+    /// Runs on the segment that holds each row, and drops rows that this statement has already deleted, or fails
+    /// on one if it has an error for that.
     Delete {
         table: TableRef,
         row_id: Column,
+        if_repeated: Option<SqlError>,
     },
     /// Runs on the segment where each row belongs, and passes its input on.
     Insert {
@@ -165,6 +167,8 @@ pub struct TableRef {
     pub is_replicated: bool,
     /// The columns on which new files must have Bloom filters.
     pub indexed: Vec<ColumnNumber>,
+    /// Present if only its newest rows are to be read.
+    pub since: Option<Since>,
 }
 
 impl TableRef {
@@ -176,6 +180,7 @@ impl TableRef {
             segments: u16::MAX,
             is_replicated: false,
             indexed: Vec::new(),
+            since: None,
         }
     }
 }
@@ -339,6 +344,16 @@ pub struct Join {
     /// If this is set, the sites use this motion to learn whether the build side is empty on all of them. If it is,
     /// they skip the probe side.
     pub emptiness_exchange: Option<MotionId>,
+    pub table_broadcast: Option<TableBroadcast>,
+}
+
+/// For a join on one integer key whose build side is a broadcast: the rows are gathered at the grid's head instead, which
+/// builds the join's table once, and broadcasts that. NULLs must not match, and no unmatched build row may be needed.
+#[derive(Clone, Copy, Debug)]
+pub struct TableBroadcast {
+    /// The motion by which the table is sent.
+    pub motion: MotionId,
+    pub expected_bytes: u64,
 }
 
 /// One equality of a hash join. Its two expressions have the same layout.
@@ -501,6 +516,14 @@ impl Node {
 
     pub fn is_standby(&self) -> bool {
         matches!(self.operator, Operator::Motion(Motion { routing: Routing::Standby { .. }, .. }))
+    }
+
+    /// Returns how the table is sent, if this is a join whose table is built once.
+    pub fn table_broadcast(&self) -> Option<TableBroadcast> {
+        let (Operator::Join(join), [_, build]) = (&self.operator, &self.inputs[..]) else { return None };
+        // A later pass may have put another operator in between.
+        let is_broadcast = matches!(build.operator, Operator::Motion(Motion { routing: Routing::Broadcast, .. }));
+        join.table_broadcast.filter(|_| is_broadcast)
     }
 
     pub fn column_ids(&self) -> Vec<ColumnId> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -151,6 +151,7 @@ impl Binder<'_> {
                 let (scan, source) = self.scan(&table, alias);
                 (Logical::Scan(scan), source)
             }
+            Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 let (plan, fields) = self.expand_view(view)?;
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
@@ -182,7 +183,21 @@ impl Binder<'_> {
             hidden.push(Field { name: "tableoid".to_owned(), column });
         }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
-        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, ..Source::default() })
+        (
+            Scan { table: table.clone(), alias, columns, recent: None },
+            Source { name, fields, hidden, ..Source::default() },
+        )
+    }
+
+    /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
+    pub fn lock_rows_of(&mut self, from: &Logical) {
+        from.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                self.require_on_rows(scan.table.id, Privileges::UPDATE);
+                self.lock(scan.table.id, LockMode::Modify);
+                self.locks_rows = true;
+            }
+        });
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

@@ -247,6 +247,12 @@ SELECT count(*) FROM long WHERE id IN (SELECT id FROM fact);
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: broadcast_join
 SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+SET ledgerline.exaggeration = 5;
+-- does not fire: table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON tag = name;
 -- fires: round_robin_join
 SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
 -- does not fire: round_robin_join
@@ -382,6 +388,13 @@ UPDATE revised SET d = id % 7 WHERE id < 9 RETURNING *;
 -- The row may belong on another segment.
 -- does not fire: partial_update
 UPDATE revised SET id = abs(id) WHERE id < 9 RETURNING *;
+CREATE TABLE keyed (id int PRIMARY KEY, d int);
+INSERT INTO keyed SELECT id, d FROM fact;
+-- fires: incremental_key_check
+UPDATE keyed SET id = abs(id) WHERE id < 9 RETURNING *;
+-- No key has a new value.
+-- does not fire: incremental_key_check
+UPDATE keyed SET d = id % 7 WHERE id < 9 RETURNING *;
 -- fires: column_patches
 UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
@@ -560,6 +573,8 @@ SELECT count(*) FROM fact;
 SET ledgerline.grid_width = 2;
 -- fires: large_motion_allowances
 SELECT count(DISTINCT k) FROM fact;
+-- fires: large_motion_allowances
+SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k * 20 + g) AS r FROM fact, generate_series(1, 20) g) s;
 -- does not fire: large_motion_allowances
 SELECT count(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;

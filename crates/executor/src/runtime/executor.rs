@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
-use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES};
+use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
 use crate::runtime::observation::ObserveJob;
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
+use crate::runtime::sequences::SequenceClient;
 use crate::runtime::{partitioned, phases};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
@@ -89,13 +90,24 @@ impl Executor {
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
-        if plan.grid.has_relays() && loading.is_empty() && rules.try_fire(Rule::LargeMotionAllowances) {
+        if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
         }
+        let sequences = routes.iter().find(|(site, _)| *site == Site::Coordinator).map(|(_, address)| {
+            let client = SequenceClient {
+                query,
+                coordinator: address.clone(),
+                network: self.network.clone(),
+                runtime: tokio::runtime::Handle::current(),
+                wanted: interest.wanted(),
+            };
+            Arc::new(client) as _
+        });
+        let context = Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), sequences, rules, ..context };
         let local = SiteContext {
             here,
             grid: plan.grid,
-            context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), rules, ..context }),
+            context: Arc::new(context),
             sleep,
             tuning,
             loading,

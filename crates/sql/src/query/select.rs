@@ -20,6 +20,9 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
             let plan = binder.cross_join_items(None, &select.from)?;
+            if select.locks_rows {
+                binder.lock_rows_of(&plan);
+            }
             let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 
             binder.level().clause = Clause::Select;
@@ -35,9 +38,10 @@ impl Binder<'_> {
             }
             binder.record_used_windows(select);
 
-            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
-                std::mem::take(binder.level());
-            binder.level().sources = sources;
+            let Level {
+                sources, aggregates, direct_arguments, groupings, merged_columns, mut windows, mut sets, ..
+            } = std::mem::take(binder.level());
+            *binder.level() = Level { sources, merged_columns, ..Level::default() };
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let grouped;
                 (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), aggregates, groupings)?;

@@ -14,6 +14,7 @@ use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::create::check_same_lifetime;
 use super::{Edit, Parent, wrong_object};
+use crate::Assertion;
 use crate::binder::Binder;
 use crate::partition_command::WrittenBounds;
 use crate::refusal::refuse;
@@ -129,6 +130,13 @@ impl Binder<'_> {
                 format!("copying the rows of \"{name}\", whose columns or distribution are not its new table's");
             self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
             edit.moves = Some(self.copy_rows(&incoming.table, &self.partition_as_table(id)?)?);
+            return Ok(());
+        }
+        let partition = self.partition_as_table(id)?;
+        for key in partition.enforced_keys() {
+            if !incoming.table.enforced_keys().any(|own| own.implies(key)) {
+                edit.assertions.push(Assertion::unique(&partition, key, None, None)?);
+            }
         }
         Ok(())
     }
@@ -145,6 +153,12 @@ impl Binder<'_> {
         }
         check_same_lifetime(parent, table.name.is_temporary())?;
         let numbers = matching_columns(&table, root)?;
+        refuse(!table.sequences.is_empty(), "a partition with a sequence of its own")?;
+        let is_kept = |own: &Index| {
+            let own = Index { columns: own.columns.iter().map(|number| numbers[number]).collect(), ..own.clone() };
+            root.enforced_keys().any(|key| key.implies(&own))
+        };
+        refuse(!table.enforced_keys().all(is_kept), "a partition with a key that its table does not enforce")?;
         let is_renumbered = numbers.iter().any(|(own, new)| own != new);
         if is_renumbered {
             let has_views = self.catalog.dependents(table.id).next().is_some();
@@ -176,6 +190,8 @@ impl Binder<'_> {
             .checks
             .extend(holders.filter_map(|id| self.catalog.partition(id)).flat_map(|it| it.checks.iter().cloned()));
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
+        table.foreign_keys.iter_mut().for_each(|foreign| foreign.id = self.fresh_object());
+        table.sequences.clear();
         let indexes = std::mem::take(&mut table.indexes);
         for index in indexes {
             let stem = &name.name[..name.name.floor_char_boundary(50)];

@@ -1,0 +1,394 @@
+//! A join's table in the form in which one segment makes it for all the others.
+//!
+//! If rows are broadcast, every segment builds the same table of them, so a dimension that grows with the cluster costs each
+//! segment more and more. A *packed* table is built once, and costs a receiver little more than copying its bytes. It suits
+//! one integer key whose values are fairly dense, as a dimension's are:
+//!
+//! ```text
+//!   rows (7, 'gold') (4, 'gold') (9, 'tin') (7, 'tin')   →   keys     from 4: 1 0 0 1 0 1
+//!                                                            repeats  7
+//!                                                            lane     0 0 1 1        words  gold, tin
+//! ```
+//!
+//! The keys are a bitmap, and the rows lie in the order of their keys, so a key's rank in the bitmap finds its row. Each
+//! column is a *lane* of values of one width. Columns of few words share a lane of bytes, which numbers their combinations,
+//! so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it in pieces.
+//!
+//! Invariant: there is one row for each bit and one for each repeat, and every lane has a value for each row. A piece is
+//! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
+
+mod broadcast;
+mod pack;
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayData, ArrayRef, AsArray, BinaryArray, Int64Array, StringArray, UInt32Array, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::ToByteSlice;
+use memory::Reservation;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::dictionary::DictionaryValues;
+use model::{Batch, Layout, Result, SqlError};
+
+pub use self::broadcast::build_once;
+use super::columns::{BuildColumn, Codes, Meaning};
+use super::index::Index;
+use super::keys::{Coding, Extent};
+use super::spec::JoinSpec;
+use super::table::{Members, Table};
+
+/// A row's validity is sent as one bit.
+const VALIDITY_FOLDS: usize = 8;
+
+/// What a receiver must know before it reads a piece.
+#[derive(Clone, Debug)]
+pub struct Header {
+    pub least_key: i64,
+    /// The greatest key's distance from the least, plus one.
+    pub span: u64,
+    pub rows: usize,
+    pub repeats: usize,
+    /// One for each column of the build side's payload.
+    pub lanes: Vec<LaneFormat>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LaneFormat {
+    pub coding: LaneCoding,
+    pub has_nulls: bool,
+    /// An earlier column whose lane it reads, in place of values of its own.
+    pub shares: Option<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub enum LaneCoding {
+    /// The values as they are in memory. A boolean takes a byte.
+    Verbatim,
+    /// Integers as their distances from `least`, none of which is over `most`.
+    Distances { least: i64, most: u16 },
+    /// Text as positions among these, which repeat if the lane is shared.
+    Words(Vec<String>),
+}
+
+#[derive(Default)]
+struct Lane {
+    values: Vec<u8>,
+    /// If the column has NULLs, a byte for each row, which is 0 for those.
+    validity: Vec<u8>,
+}
+
+/// Keys are held as *codes*: their distances from the header's least key.
+#[derive(Default)]
+struct Keys {
+    /// The position of `bits` in the whole table's bitmap.
+    first_word: usize,
+    bits: Vec<u64>,
+    /// In order, the code of each row but the first that has its key.
+    repeats: Vec<u64>,
+}
+
+/// A whole table, or a piece of one.
+#[derive(Default)]
+struct Packed {
+    keys: Keys,
+    lanes: Vec<Lane>,
+}
+
+/// The same, with columns that can be read.
+struct Unpacked {
+    keys: Keys,
+    columns: Vec<BuildColumn>,
+}
+
+impl LaneFormat {
+    /// `None` if the values are not codes.
+    fn greatest_code(&self) -> Option<usize> {
+        match &self.coding {
+            LaneCoding::Verbatim => None,
+            LaneCoding::Distances { most, .. } => Some((*most).into()),
+            LaneCoding::Words(words) => Some(words.len().saturating_sub(1)),
+        }
+    }
+
+    fn width(&self, layout: Layout) -> usize {
+        match self.greatest_code() {
+            _ if self.shares.is_some() => 0,
+            None => layout.width().unwrap_or(1),
+            Some(..=0xff) => 1,
+            Some(_) => 2,
+        }
+    }
+
+    /// How many of the lane's bytes are sent as one.
+    fn folds(&self) -> usize {
+        match self.greatest_code() {
+            Some(..=1) => 8,
+            Some(..=3) => 4,
+            Some(..=15) => 2,
+            _ => 1,
+        }
+    }
+
+    /// `earlier` are the table's columns before this one.
+    fn column(&self, layout: Layout, lane: Lane, rows: usize, earlier: &[BuildColumn]) -> Result<BuildColumn> {
+        let Lane { values, validity } = lane;
+        let width = self.width(layout);
+        if values.len() != rows * width || validity.len() != if self.has_nulls { rows } else { 0 } {
+            return Err(garbled());
+        }
+        let to_bits = |bytes: &[u8]| BooleanBuffer::collect_bool(rows, |row| bytes[row] != 0);
+        let nulls = self.has_nulls.then(|| NullBuffer::new(to_bits(&validity)));
+        let meaning = match &self.coding {
+            LaneCoding::Verbatim => {
+                // The copy is aligned.
+                let values =
+                    if layout == Layout::Bool { to_bits(&values).into_inner() } else { Buffer::from(&values[..]) };
+                let data = ArrayData::builder(layout.data_type()).len(rows).add_buffer(values).nulls(nulls).build()?;
+                return Ok(BuildColumn::Plain(make_array(data)));
+            }
+            LaneCoding::Distances { least, .. } => Meaning::Above(*least, layout),
+            LaneCoding::Words(words) => Meaning::Text(DictionaryValues::new(&StringArray::from_iter_values(words))),
+        };
+        let codes = match self.shares.map(|shared| earlier.get(shared)) {
+            Some(Some(BuildColumn::Narrow { codes: Codes::Bytes(codes), .. })) => Codes::Bytes(codes.clone()),
+            Some(_) => return Err(garbled()),
+            None if width == 1 => Codes::Bytes(values.into()),
+            None => Codes::Words(values.as_chunks().0.iter().map(|&code| u16::from_le_bytes(code)).collect()),
+        };
+        let greatest = match &codes {
+            Codes::Bytes(codes) => codes.iter().fold(0, |greatest, &code| greatest.max(code)).into(),
+            Codes::Words(codes) => codes.iter().fold(0, |greatest, &code| greatest.max(code)),
+        };
+        // Gathering text trusts the codes.
+        let is_sound = Some(greatest.into()) <= self.greatest_code();
+        if is_sound { Ok(BuildColumn::Narrow { codes, nulls, meaning }) } else { Err(garbled()) }
+    }
+}
+
+impl Header {
+    fn words(&self) -> usize {
+        self.span.div_ceil(64) as usize
+    }
+
+    fn coding(&self) -> Coding {
+        let extent = match self.span {
+            0 => Extent::EMPTY,
+            span => Extent { min: self.least_key, max: self.least_key.wrapping_add_unsigned(span - 1) },
+        };
+        Coding::choose(&[Some(extent)], &[false])
+    }
+
+    /// The bytes that a row takes in each lane: those of its value, and of its validity.
+    fn widths<'a>(&'a self, spec: &'a JoinSpec) -> impl Iterator<Item = (usize, usize)> + 'a {
+        self.lanes.iter().zip(&spec.build.layouts).map(|(lane, &layout)| (lane.width(layout), lane.has_nulls.into()))
+    }
+
+    fn row_bytes(&self, spec: &JoinSpec) -> usize {
+        self.widths(spec).map(|(value, validity)| value + validity).sum()
+    }
+
+    /// The most that is held while the whole table is put together.
+    fn table_bytes(&self, spec: &JoinSpec) -> usize {
+        let copied_lane = self.widths(spec).map(|(value, _)| value).filter(|&width| width > 1).max().unwrap_or(0);
+        let members = if self.repeats == 0 { 0 } else { 2 * size_of::<u32>() };
+        // The bitmap, and an index of twice its size.
+        let keys = (3 * self.words() + self.repeats) * size_of::<u64>();
+        keys + self.rows * (self.row_bytes(spec) + copied_lane + members)
+    }
+}
+
+impl Keys {
+    fn rows(&self) -> usize {
+        self.bits.iter().map(|word| word.count_ones() as usize).sum::<usize>() + self.repeats.len()
+    }
+
+    /// Each code, with the number of rows that have it.
+    fn groups(&self) -> impl Iterator<Item = (u64, usize)> {
+        let codes_in = |(&word, number): (&u64, u64)| {
+            let rest = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+            rest.take_while(|&word| word != 0).map(move |word| 64 * number + u64::from(word.trailing_zeros()))
+        };
+        let mut repeats = &self.repeats[..];
+        self.bits.iter().zip(self.first_word as u64..).flat_map(codes_in).map(move |code| {
+            let repeated = repeats.iter().take_while(|&&repeat| repeat == code).count();
+            repeats = &repeats[repeated..];
+            (code, 1 + repeated)
+        })
+    }
+}
+
+/// Where a piece lies in its table.
+struct Cut {
+    words: Range<usize>,
+    repeats: Range<usize>,
+    rows: Range<usize>,
+}
+
+impl Packed {
+    /// An empty one, with room for all of the header's table.
+    fn with_room_for(header: &Header, spec: &JoinSpec) -> Self {
+        let lane = |(value, validity)| Lane {
+            values: Vec::with_capacity(header.rows * value),
+            validity: Vec::with_capacity(header.rows * validity),
+        };
+        let bits = Vec::with_capacity(header.words());
+        let keys = Keys { first_word: 0, bits, repeats: Vec::with_capacity(header.repeats) };
+        Self { keys, lanes: header.widths(spec).map(lane).collect() }
+    }
+
+    /// Cuts the table between words of its bitmap, into one or more pieces of about so many bytes.
+    fn cuts(&self, row_bytes: usize, piece_bytes: usize) -> Vec<Cut> {
+        let Keys { bits, repeats, .. } = &self.keys;
+        let mut cuts = Vec::new();
+        let mut cut = Cut { words: 0..0, repeats: 0..0, rows: 0..0 };
+        for word in bits {
+            if cut.bytes(row_bytes) >= piece_bytes {
+                let after = |range: &Range<usize>| range.end..range.end;
+                let next = Cut { words: after(&cut.words), repeats: after(&cut.repeats), rows: after(&cut.rows) };
+                cuts.push(std::mem::replace(&mut cut, next));
+            }
+            cut.words.end += 1;
+            let repeated =
+                repeats[cut.repeats.end..].iter().take_while(|&&code| code / 64 < cut.words.end as u64).count();
+            cut.repeats.end += repeated;
+            cut.rows.end += word.count_ones() as usize + repeated;
+        }
+        cuts.push(cut);
+        cuts
+    }
+
+    /// A piece as it is sent: one row, whose columns are its parts as bytes.
+    fn piece(&self, cut: &Cut, header: &Header, spec: &JoinSpec) -> Vec<ArrayRef> {
+        let Cut { words, repeats, rows } = cut;
+        let keys =
+            [&self.keys.bits[words.clone()], &self.keys.repeats[repeats.clone()]].map(ToByteSlice::to_byte_slice);
+        let mut parts: Vec<_> = keys.into_iter().map(one_value).collect();
+        for ((lane, format), (value, validity)) in self.lanes.iter().zip(&header.lanes).zip(header.widths(spec)) {
+            parts.push(one_value(&fold(&lane.values[rows.start * value..rows.end * value], format.folds())));
+            parts.push(one_value(&fold(&lane.validity[rows.start * validity..rows.end * validity], VALIDITY_FOLDS)));
+        }
+        parts
+    }
+
+    /// Adds the piece that follows those that it has.
+    fn append(&mut self, piece: &[ArrayRef], header: &Header, spec: &JoinSpec) -> Result<()> {
+        let [bits, repeats, parts @ ..] = piece else { return Err(garbled()) };
+        let words =
+            |part| Ok::<_, SqlError>(bytes_of(part)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
+        let rows = words(bits)?.map(|word| word.count_ones() as usize).sum::<usize>() + words(repeats)?.len();
+        self.keys.bits.extend(words(bits)?);
+        self.keys.repeats.extend(words(repeats)?);
+        self.lanes.resize_with(header.lanes.len(), Lane::default);
+        let lanes = self.lanes.iter_mut().zip(&header.lanes).zip(header.widths(spec));
+        for (((lane, format), (value, validity)), parts) in lanes.zip(parts.as_chunks::<2>().0) {
+            unfold(bytes_of(&parts[0])?, format.folds(), rows * value, &mut lane.values)?;
+            unfold(bytes_of(&parts[1])?, VALIDITY_FOLDS, rows * validity, &mut lane.validity)?;
+        }
+        Ok(())
+    }
+
+    fn unpack(self, header: &Header, spec: &JoinSpec) -> Result<Unpacked> {
+        if self.lanes.len() != spec.build.payload_columns() || header.lanes.len() != self.lanes.len() {
+            return Err(garbled());
+        }
+        let rows = self.keys.rows();
+        let mut columns = Vec::new();
+        for ((format, &layout), lane) in header.lanes.iter().zip(&spec.build.layouts).zip(self.lanes) {
+            columns.push(format.column(layout, lane, rows, &columns)?);
+        }
+        Ok(Unpacked { columns, keys: self.keys })
+    }
+}
+
+impl Cut {
+    fn bytes(&self, row_bytes: usize) -> usize {
+        (self.words.len() + self.repeats.len()) * size_of::<u64>() + self.rows.len() * row_bytes
+    }
+}
+
+impl Unpacked {
+    /// Its rows again, as arranged batches of the build side.
+    fn batches<'a>(&'a self, header: &'a Header, spec: &'a JoinSpec) -> impl Iterator<Item = Result<Batch>> + 'a {
+        let widest_row: usize = self.columns.iter().map(BuildColumn::widest_value).sum();
+        let batch_rows = (BATCH_BYTES / widest_row.max(1)).clamp(1, BATCH_ROWS);
+        let keys_of = |(code, rows)| std::iter::repeat_n(header.least_key.wrapping_add_unsigned(code), rows);
+        let mut keys = self.keys.groups().flat_map(keys_of).peekable();
+        let mut done = 0;
+        let mut batch_of = move |keys: Int64Array| {
+            let rows = UInt32Array::from_iter_values(done..done + keys.len() as u32);
+            done += keys.len() as u32;
+            let mut columns = self.columns.iter().map(|column| column.gather(&rows)).collect::<Result<Vec<_>>>()?;
+            if let Some(key) = spec.build.layouts.get(columns.len()) {
+                columns.push(arrow::compute::cast(&keys, &key.data_type())?);
+            }
+            Ok(Batch::new(columns, rows.len()))
+        };
+        std::iter::from_fn(move || {
+            keys.peek()?;
+            Some(batch_of(keys.by_ref().take(batch_rows).collect::<Vec<_>>().into()))
+        })
+    }
+
+    /// It must be the whole table, and `held` must cover [`Header::table_bytes`].
+    fn into_table(self, header: &Header, mut held: Reservation) -> Result<Table> {
+        let Self { keys, columns } = self;
+        if (keys.rows(), keys.bits.len()) != (header.rows, header.words()) {
+            return Err(garbled());
+        }
+        let index = Index::of_bitmap(&keys.bits, header.span);
+        let members = if keys.repeats.is_empty() {
+            Members::Identity
+        } else {
+            let mut starts = Vec::with_capacity(header.rows + 1);
+            starts.push(0);
+            keys.groups().for_each(|(_, rows)| starts.push(starts[starts.len() - 1] + rows as u32));
+            Members::Many { starts, rows: (0..header.rows as u32).collect() }
+        };
+        drop(keys);
+        let bytes_of = |(column, format): (&BuildColumn, &LaneFormat)| {
+            column.held_bytes() - if format.shares.is_some() { header.rows } else { 0 }
+        };
+        held.require(index.bytes() + members.bytes() + columns.iter().zip(&header.lanes).map(bytes_of).sum::<usize>())?;
+        Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held))
+    }
+}
+
+/// Cuts small values into so many runs, and puts each run into other bits of the same bytes.
+fn fold(values: &[u8], folds: usize) -> Cow<'_, [u8]> {
+    if folds == 1 || values.is_empty() {
+        return values.into();
+    }
+    let mut folded = vec![0; values.len().div_ceil(folds)];
+    for (run, shift) in values.chunks(folded.len()).zip((0..8).step_by(8 / folds)) {
+        folded.iter_mut().zip(run).for_each(|(byte, value)| *byte |= value << shift);
+    }
+    folded.into()
+}
+
+/// Appends the `count` values that were folded.
+fn unfold(folded: &[u8], folds: usize, mut count: usize, values: &mut Vec<u8>) -> Result<()> {
+    if folded.len() != count.div_ceil(folds) {
+        return Err(garbled());
+    }
+    let bits = 8 / folds;
+    for shift in (0..8).step_by(bits) {
+        let run = &folded[..folded.len().min(count)];
+        values.extend(run.iter().map(|byte| byte >> shift & u8::MAX >> (8 - bits)));
+        count -= run.len();
+    }
+    Ok(())
+}
+
+fn one_value(bytes: &[u8]) -> ArrayRef {
+    Arc::new(BinaryArray::from_iter_values([bytes]))
+}
+
+fn bytes_of(part: &ArrayRef) -> Result<&[u8]> {
+    part.as_binary_opt::<i32>().and_then(|part| part.iter().next().flatten()).ok_or_else(garbled)
+}
+
+fn garbled() -> SqlError {
+    SqlError::internal("a join's packed table is garbled")
+}
