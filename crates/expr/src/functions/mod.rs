@@ -32,6 +32,7 @@ use memory::Global;
 use model::version::{self, FormatVersion, NEWEST};
 use model::{Element, Result, Type, Value};
 
+pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
@@ -135,6 +136,10 @@ pub enum Meaning {
     ArrayOfArguments,
     /// Tests whether the elements of one array are in another.
     Containment,
+    /// Gives a part or a digest of a text, which is usually much shorter.
+    Excerpt,
+    /// Rounds a numeric to the nearest value that has so many places.
+    Rounding,
     /// Gives the element of an array at a subscript, or NULL.
     Subscript,
 }

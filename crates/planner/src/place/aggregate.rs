@@ -53,6 +53,7 @@ impl Planner<'_> {
         aggregates: Vec<(Column, Aggregate)>,
         home: Sites,
     ) -> Result<Choices> {
+        let first_groups = self.first_groups.take();
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
         let may_be_early = self.rules().is_enabled(Rule::EagerAggregation)
@@ -81,6 +82,10 @@ impl Planner<'_> {
             let expanded = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
             return self.plan_towards(expanded, home);
         }
+        let paths = match &first_groups {
+            Some(first) => paths.into_iter().map(|path| self.keep_first_groups(path, first, input_width)).collect(),
+            None => paths,
+        };
         let mut candidates = paths
             .into_iter()
             .flat_map(|path| self.by_weights(&path, &grouping).unwrap_or_else(|| self.group(path, &grouping)))
@@ -110,8 +115,10 @@ impl Planner<'_> {
             let columns = keys.iter().map(|key| &grouping.input.columns[&key.id]).chain([&argument]);
             drawn(combinations(columns, grouping.input.rows), local_rows)
         };
+        // What is cut out of a text, such as the domain of an address, may well have only a few values.
+        let is_guessed = |key: &Column| key.ty.is_string() && grouping.input.columns[&key.id].is_computed;
         local_rows > ALWAYS_PARTIAL_ROWS
-            && self.spreads_evenly(keys, grouping.input)
+            && self.spreads_evenly(&keys.iter().copied().filter(|key| !is_guessed(key)).collect_vec(), grouping.input)
             && grouping.input.rows <= MOST_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
             && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
             && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0
@@ -174,6 +181,7 @@ impl Planner<'_> {
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         let is_worth_it = reduces || local_rows <= ALWAYS_PARTIAL_ROWS;
         if !is_decomposable || !is_worth_it || !self.rules().is_enabled(Rule::PartialAggregation) {
+            let input = self.without_repeats(input, grouping);
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
             return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
         }
@@ -194,6 +202,24 @@ impl Planner<'_> {
             );
         }
         ways
+    }
+
+    /// Has each site drop the rows that it has already seen, if every aggregate is DISTINCT and few rows would be left.
+    fn without_repeats(&self, input: Path, grouping: &Grouping) -> Path {
+        let Grouping { keys, aggregates, input_width, .. } = *grouping;
+        let ignores_repeats = |(_, call): &(Column, Aggregate)| call.distinct && !call.exprs().any(Expr::is_volatile);
+        if aggregates.is_empty() || !aggregates.iter().all(ignores_repeats) {
+            return input;
+        }
+        let read = &columns_of(aggregates.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
+        let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).collect_vec();
+        let groups = self.local_groups(&input, &columns, &grouping.input.group(&columns));
+        let reduces = 2.0 * groups.output.rows <= self.rows_per_site(&input);
+        let may_group = !columns.is_empty() && columns.iter().all(|column| equal_means_same(column.ty));
+        if !reduces || !may_group || !self.rules().is_enabled(Rule::PartialAggregation) {
+            return input;
+        }
+        self.partial_groups(input, columns, Vec::new(), input_width, groups).made_by(Rule::PartialAggregation)
     }
 
     /// Gathers partial groups, and completes them. The last site gets each group from every hub, not every segment.

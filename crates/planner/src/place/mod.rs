@@ -7,9 +7,14 @@
 //! volatile function, a limit, ties in a window, the order of a floating-point sum) is first [`Planner::pin`]ned
 //! to one site.
 
+mod after_limit;
 mod aggregate;
+mod chain;
 mod cte;
+mod digests;
+mod early_evaluation;
 mod fetch;
+mod first_groups;
 mod interesting_keys;
 mod join_tree;
 mod leaves;
@@ -66,6 +71,8 @@ pub struct Planner<'a> {
     wide_scans: Vec<fetch::Stored>,
     /// The scanned columns that an earlier placement of this plan fetched late.
     deferred: ColumnSet,
+    /// Set by a limit, and taken by the grouping beneath it.
+    first_groups: Option<first_groups::FirstGroups>,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
@@ -73,12 +80,13 @@ pub struct Planner<'a> {
 /// If some columns turn out to be worth [fetching late](fetch), the rows are narrower than placement took them to be.
 /// So the plan is placed once more, without the weight of those columns.
 pub fn place(
-    root: Logical,
+    mut root: Logical,
     outputs: &[Column],
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
 ) -> Result<Path> {
+    digests::digest_long_keys(&mut root, outputs, columns, environment);
     let drops_rows =
         |node: &Logical| matches!(node, Logical::Limit { .. } | Logical::Window { .. } | Logical::Join { .. });
     let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)
@@ -110,6 +118,12 @@ fn place_once(
         matches!(node, Logical::Delete { table, .. }
             if table.distribution == Distribution::Replicated && environment.narrow_segments(table).is_some())
     });
+    let moves_rows = |node: &Logical| match node {
+        Logical::Aggregate { aggregates, .. } => !aggregates.is_empty(),
+        _ => matches!(node, Logical::Join { .. } | Logical::Window { .. }),
+    };
+    let may_evaluate_early =
+        environment.rules().is_enabled(Rule::EarlyTextEvaluation) && rewrite::contains(&root, &moves_rows);
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,
@@ -127,6 +141,7 @@ fn place_once(
         may_fetch: deferred.is_some(),
         wide_scans: Vec::new(),
         deferred: deferred.unwrap_or_default(),
+        first_groups: None,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));
@@ -134,6 +149,9 @@ fn place_once(
     let (_, body) = Choices::new(profile, gathered).into_best();
     let mut path = planner.after_definitions(body);
     let deferred = planner.add_fetches(&mut path);
+    if may_evaluate_early {
+        planner.evaluate_texts_early(&mut path, &deferred);
+    }
     Ok((path, deferred))
 }
 

@@ -64,8 +64,13 @@ impl Planner<'_> {
         if offset == 0 && limit.is_none() {
             return self.plan_towards(input, home);
         }
+        if let Some(limit) = limit
+            && let Some(cheaper) = self.with_aggregates_after_limit(&input, offset, limit)?
+        {
+            return self.plan_towards(cheaper, home);
+        }
         let wanted = limit.map(|limit| limit.saturating_add(offset));
-        let Choices { mut profile, paths } = match input {
+        let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
             Logical::Sort { input, keys } => {
                 let kept = wanted.filter(|_| self.rules().try_fire(Rule::TopNSort));
                 self.sort(*input, keys, kept, home)?

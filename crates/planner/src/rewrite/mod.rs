@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod ctes;
+mod dependent_keys;
 mod first_elements;
 mod implied;
 mod outer_joins;
@@ -41,6 +42,7 @@ pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, contex
     outer_joins::strengthen(&mut root, Vec::new(), rules);
     let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
     prune(&mut root, outputs.clone(), rules);
+    dependent_keys::eliminate(&mut root, outputs, rules);
     root
 }
 
