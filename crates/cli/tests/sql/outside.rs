@@ -61,7 +61,7 @@ async fn a_leader_whose_network_or_disk_is_degraded_gives_up_the_leadership_and_
 async fn nothing_waits_for_a_peer_that_has_vanished_and_no_write_is_lost_as_roles_go_home() {
     if has_namespaces() {
         let report = python("bench/robustness/faults", &["--ledgerline", LEDGERLINE, "--stalls", "."]).await;
-        assert!(report.contains("\n11 scenarios\n") && report.ends_with(" 0 problems\n"), "{report}");
+        assert!(report.contains("\n13 scenarios\n") && report.ends_with(" 0 problems\n"), "{report}");
     }
 }
 
