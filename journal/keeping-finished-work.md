@@ -66,6 +66,16 @@ leave out that the survivors have more to do afterwards. With four hosts that co
 **The worst runs** were 1.64 for the scan, and 1.78 and 1.91 for the shuffles, all within a few minutes in which other timings on the machine rose by half too.
 A round could then last a third of the time so far, and rows were not yet counted, so the cause is not proved. The limit is now a sixth.
 
+It was measured again once hosts were [given up sooner](slow-or-dead.md), with the tests' build on a busy machine (`--rows 60000000 --times 112 --repeats 1`). These queries are shorter than the minute of the aim.
+
+| Query | No fault | Killed | Paused | Cut off |
+| --- | --- | --- | --- | --- |
+| Scan and aggregate | 34, 27 s | 1.06 times | 1.07 | 1.10 |
+| Three shuffles | 31, 32 s | 1.15 | **5.05** | 1.15 |
+| Joined twice with themselves | 5.9, 5.8 s | **2.28** | **2.37** | **2.10** |
+
+The 5.05 is 125 s more than its neighbours, with 1.02 times the rows. The machine ran out of memory at that time, and an unrelated test lost 126 s too. That is the likely cause, but the run was not repeated.
+
 ### What is not covered
 
 - A join whose build side is partitioned, because it is large or memory is short. It can be probed only once, so there is one round. The way forward
@@ -87,7 +97,7 @@ A round could then last a third of the time so far, and rows were not yet counte
 ## How it is checked
 
 `force_resumption` and `force_checkpoints` interrupt every query that they can, and the scripts and the fuzzer run under both. The cluster tests kill and pause hosts.
-Cuts are only in `lost_work.py` and the fault checks. The simulation does not cover any of this.
+Cuts are only in `lost_work.py` and the fault checks. [A simulation](simulating-the-store.md#attempts) gives up attempts with checkpoints at random.
 
 Fourteen bugs were planted. In resumption: counting duplicates once, ignoring the digest, going on with a row unmatched (in memory, and on disk), dropping the rows
 after the peers, taking NULL for zero, and sending everything again. In checkpoints: skipping a block, counting zones' totals in two rounds, trusting a LIMIT,

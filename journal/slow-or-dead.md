@@ -17,6 +17,26 @@ cluster, which gave up live copies and leaders ([many segments](many-segments.md
 
 Suspicion is cheap and giving up is dear, so they are separate. A suspected host keeps its roles. New reads use the other copies, and only attempts under 2 s old start again. Older ones wait for the verdict.
 
+## Outages
+
+These are the seconds in which no recorded client got a read, and a commit, during the close with 40 clients and the writer. The aims are 1.5 and 3 s for a host, and 4 s for the leader's.
+Both are of the tests' build, which is less optimised than a release, on 4 hosts of 2 segments. Every run is shown.
+
+| Lost | In namespaces, 2 million rows | On 4 VMs of 2 cores, 5 million rows |
+| --- | --- | --- |
+| A host is killed, or loses power | 1.0, 2.6 | 1.0, 2.4; 0.9, 2.4 |
+| ... is paused | 1.0, 2.4 | 0.9, 2.6; 1.5, 2.7 |
+| ... is cut off | 1.1, 2.4 | 1.4, 2.5; **2.6**, 2.5 |
+| The leader's host is killed, or loses power | 1.8, 3.2 | 2.2, **4.3**; 2.6, **4.4** |
+| ... is paused | 1.7, 3.1 | 2.3, **4.0**; 3.3, 3.3 |
+| ... is cut off | 2.2, 1.8 | 2.2, 3.6; 3.2, 3.4 |
+
+The first column is `bench/robustness/faults --close '--rows 2000000 --decks 24'`, on a machine at a load of 200. A first run there, whose close ended too soon to count, had no more than 1.3 and 2.3 s for a host, and 2.3 and 3.0 s for the leader's.
+
+**On the VMs, 4 of 12 faults missed their aim.** Their processors were 90% busy, and a fifth VM had the clients. Power cuts dropped what was not flushed, one host came back empty, and at the end all four lost power at once.
+No other promise was broken, in 3,498 transactions and 1,398 reads of everything, and the close's 26,400 answers were right. The last power cut took the logs, so the misses are not explained. That each
+coordinator was the leader when it was hit is inferred from the terms: six such faults, and six elections. The extra second that a new leader gives its predecessor's host is the first thing to shorten.
+
 ## False failovers
 
 `bench/robustness/starvation.py --cores 2 --hogs 16 --rows 1000000 --decks 1` packs 48 hosts of 4 segments on two cores, beside 16 busy loops. Nothing fails, so whatever is given up was alive.
@@ -77,4 +97,4 @@ of its own, which lets the host go after a second and tries again. The clients s
 - A coordinator whose control threads spin for ever is taken for starved, and is replaced only after 18 s.
 - A host that really stalls for 2 to 4 s, on an otherwise prompt cluster, now loses its roles where it used to keep them. Likewise the leader's, from 1.65 s.
 - A writer's session through a standby ends if that standby misses three checks. Those are now stretched too, which is the likeliest cause of a COPY that once lost its connection with no fault. That loss was never reproduced.
-- Nothing here was run on separate machines, or on more than 48 hosts. A cut that no planned probe covers is checked only by a unit test.
+- Nothing here was run on more than 48 hosts. A cut that no planned probe covers is checked only by a unit test.

@@ -55,14 +55,14 @@ A primary that was killed used to get its role back as soon as it restarted, sin
 
     LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol taken_over
 
-At `ca03dd16` we ran 640,000 seeds, short of the million that was the aim, and 10,000 more after later merges. None broke a rule of safety. It runs the real `Replica`, `WorkPosition`, `TenureHistory` and log, but models the store, with one file for each transaction.
+At `ca03dd16` we ran 640,000 seeds, short of the million that was the aim, and 10,000 more after later merges. A million more, from seed 1,000,000, all passed at `32b27718`, with the stricter checks and the mending below; that took about 13 core-hours. None broke a rule of safety. It runs the real `Replica`, `WorkPosition`, `TenureHistory` and log, but models the store, with one file for each transaction.
 `crates/storage/tests/store/takeover.rs` takes real stores through the same steps.
 
 **Two of its checks were narrowed, and are strict again.** After a transaction had ended, a late call could bring back an old write set, or begin its work anew. Nothing read either, so the checks were
 made to skip a transaction that a copy had let go of. An independent review held that to be the wrong way round. A copy now remembers which transactions have ended (`EndedTransactions`) and refuses their calls,
 and the checks have no exception. With the refusal left out, seed 15 fails.
 
-**Seven of those seeds failed to recover.** In each, the disks at both of a segment's homes were replaced within 6 s, and the segment was refused for good although some disk had every commit. Nothing was answered wrongly.
+**Seven of the 640,000 failed to recover.** In each, the disks at both of a segment's homes were replaced within 6 s, and the segment was refused for good although some disk had every commit. Nothing was answered wrongly.
 Each cause has a staged test in `lost_disks.rs`, since a seed means something else after any change.
 
 | Seeds at `ca03dd16` | Why the segment stayed down | What mends it |
