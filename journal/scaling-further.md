@@ -49,11 +49,12 @@ These are closes of 200 queries on the full model's 48 hosts, in this order. The
 | 8 clients instead of 40 | 32,575 | 18.2 |
 | One worker for each segment | 33,782 | 17.6 |
 
-Cutting integers to the bit on loopback, as is done between machines, sent 40% fewer bytes for the same processor time in the small model.
+Cutting integers to the bit on loopback, as is done between machines, sent 40% fewer bytes for the same processor time in the small model. On the full one it gave 39,971 queries an hour against 38,554, which is within the noise.
 
 **Optimising the release build as a whole** was the largest gain after packed tables, since cold code costs by the pages and calls that it touches. With `lto = "fat"` and one codegen unit, a query of the small
 model's close on 48 hosts took 4.4 and 4.4 ms a segment, against 5.1 and 5.3, in alternating runs. On 4 hosts it took 10 and 15% less. The cap held for the 33 hogs of `caps.py` that were tried of those that may be refused.
-But that build took 16 minutes on a busy machine, so it is not the default:
+Thin LTO with one unit gave 38,554 queries an hour on the full model's 48 hosts, together with the smaller tables and filters above, and 430,292 on 6, where those matter little and the close had given 379,672.
+But the fat build took 16 minutes on a busy machine, and the thin one 310 s on a quiet one where the usual takes 130. So neither is the default:
 
 ```sh
 CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release
@@ -72,7 +73,7 @@ Two designs were only reckoned. **A relay that forwards pieces unopened** would 
 | The writer, its auditor and idling, which go by the second while queries are eleven times rarer | 0.8 | Some of the idling |
 | The second leg of large motions | about 1.6 | Only with fewer, larger processes, or memory shared within a host |
 | Dimensions: the tables' bytes, and the 4.8 million consignees, which are still redistributed | about 0.9 | Part has gone since |
-| Large filters | about 0.5 | Half has gone since |
+| Large filters | about 0.5 | Part has gone since |
 
 The first two alone leave 83%. So **I do not think that 90% can be reached on this model** while each copy is a process of its own. Part of the first is the model's: on 48 machines no host would share its caches with 47 others.
 
