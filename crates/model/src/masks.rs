@@ -3,7 +3,7 @@
 //! NULLs and matches come in no pattern, so a loop that tests each bit mostly waits for wrong guesses to be undone.
 //! It is far cheaper to compute something for every row, and then to overwrite the results that are not wanted.
 
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 
@@ -40,6 +40,20 @@ fn top_bits(bytes: &[u8; 64]) -> u64 {
     bytes.iter().rev().fold(0, |word, byte| word << 1 | u64::from(byte >> 7))
 }
 
+/// How many of the first bytes are the same in both.
+#[inline(always)]
+pub fn common_prefix(a: &[u8; 32], b: &[u8; 32]) -> usize {
+    #[cfg(target_feature = "avx2")]
+    // SAFETY: AVX2 is enabled, and each load is of one whole array.
+    unsafe {
+        use std::arch::x86_64::*;
+        let equal = _mm256_cmpeq_epi8(_mm256_loadu_si256(a.as_ptr().cast()), _mm256_loadu_si256(b.as_ptr().cast()));
+        _mm256_movemask_epi8(equal).trailing_ones() as usize
+    }
+    #[cfg(not(target_feature = "avx2"))]
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
 /// Sets the value of each NULL row to `filler`.
 #[inline]
 pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: Option<&NullBuffer>, filler: T) {
@@ -71,14 +85,44 @@ pub fn with_nulls_filled<T: Copy>(values: &[T], nulls: Option<&NullBuffer>, fill
 
 /// The bits at these positions. A position beyond the last gives the last bit, of which there must be one.
 pub fn take_bits(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
-    let last = bits.len().checked_sub(1).expect("there is a bit");
-    let first = bits.offset();
-    let bytes = &bits.values()[..=(first + last) / 8];
-    mask_of(positions, |position| {
-        let at = first + last.min(position as usize);
-        // SAFETY: `at` is at most `first + last`, whose byte is the last of `bytes`.
-        unsafe { bytes.get_unchecked(at / 8) >> (at % 8) & 1 == 1 }
-    })
+    let last = bits.len().checked_sub(1).expect("there is a bit").min(u32::MAX as usize - 8) as u32;
+    let first = bits.offset() as u32 % 8;
+    let bytes = &bits.values()[bits.offset() / 8..];
+    // SAFETY: `first + last` is the place of a bit of `bits`.
+    unsafe { test_bits(bytes, positions, move |position| first + last.min(position)) }
+}
+
+/// For each value, the bit of `bytes` at its `place`.
+///
+/// # Safety
+/// Every place must be within `bytes`.
+#[inline]
+pub unsafe fn test_bits<T: Copy>(bytes: &[u8], values: &[T], place: impl Fn(T) -> u32) -> BooleanBuffer {
+    let mut words = Vec::with_capacity(values.len().div_ceil(64));
+    let mut places = [0u32; 64];
+    let mut starts = [0u32; 64];
+    let mut fetched = [0u8; 64];
+    let (chunks, rest) = values.as_chunks::<64>();
+    for chunk in chunks {
+        for row in 0..64 {
+            places[row] = place(chunk[row]);
+            starts[row] = places[row] / 8;
+        }
+        // Only this loop cannot be vectorised. It is hidden from the compiler, which would merge it with the other two.
+        for (byte, &start) in fetched.iter_mut().zip(black_box(&starts)) {
+            // SAFETY: the caller's promise.
+            *byte = unsafe { *bytes.get_unchecked(start as usize) };
+        }
+        for (byte, place) in black_box(&mut fetched).iter_mut().zip(&places) {
+            *byte = (u32::from(*byte) << (7 - place % 8)) as u8;
+        }
+        words.push(top_bits(&fetched));
+    }
+    if !rest.is_empty() {
+        let bit = |place: u32| u64::from(bytes[place as usize / 8] >> (place % 8) & 1);
+        words.push(rest.iter().rfold(0, |word, &value| word << 1 | bit(place(value))));
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
 }
 
 #[cfg(test)]
