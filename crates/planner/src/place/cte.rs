@@ -7,8 +7,8 @@
 
 use std::rc::Rc;
 
-use expr::{Column, ColumnId};
-use model::Result;
+use expr::{Column, ColumnId, Expr};
+use model::{Result, Type, Value};
 use plan::logical::{CteId, Logical};
 use plan::physical::{Gang, Operator};
 
@@ -26,6 +26,8 @@ pub struct Spool {
     profile: Profile,
     locus: Locus,
     resident_row_ids: Vec<ColumnId>,
+    /// The row ids that are known to have no value in any row.
+    vacant: Vec<ColumnId>,
 }
 
 pub struct Definition {
@@ -50,17 +52,42 @@ impl Planner<'_> {
     pub(super) fn with(&mut self, cte: CteId, definition: Logical, body: Logical, home: Sites) -> Result<Choices> {
         let columns = definition.outputs();
         let changes = self.changes(&definition);
+        let possible_row_ids = columns.iter().filter(|column| column.ty == Type::Int8);
+        let vacant = possible_row_ids.map(|column| column.id).filter(|id| self.is_vacant(&definition, *id)).collect();
         let (profile, mut path) = self.plan(definition)?.into_best();
         if path.locus.sites == Sites::Anywhere {
             path = self.pin(path);
         }
         let definition = self.define(cte, columns, profile, path);
+        self.spools.get_mut(&cte).expect("it has just been defined").vacant = vacant;
         if !changes {
             self.definitions.push(definition);
             return self.plan_towards(body, home);
         }
         let (profile, body) = self.plan(body)?.into_best();
         Ok(Choices::only(profile, definition.before(body)))
+    }
+
+    /// Whether it is plain that a column has no value in any row, as when rewriting has left nothing of its scan.
+    pub(super) fn is_vacant(&self, plan: &Logical, id: ColumnId) -> bool {
+        match plan {
+            Logical::Values { rows, .. } => rows.is_empty(),
+            Logical::Filter { input, .. } => self.is_vacant(input, id),
+            Logical::Project { input, exprs } => exprs.iter().any(|(column, value)| {
+                let is_vacant = |source: Column| self.is_vacant(input, source.id);
+                column.id == id
+                    && (matches!(value, Expr::Literal(Value::Null, _)) || value.as_column().is_some_and(is_vacant))
+            }),
+            Logical::Join { left, right, .. } => {
+                let makes_it = |input: &Logical| input.outputs().iter().any(|column| column.id == id);
+                [left, right].into_iter().any(|input| makes_it(input) && self.is_vacant(input, id))
+            }
+            Logical::CteScan { cte, columns } => {
+                let vacant = self.spools.get(cte).map_or(&[][..], |spool| &spool.vacant);
+                columns.iter().any(|(own, shared)| own.id == id && vacant.contains(shared))
+            }
+            _ => false,
+        }
     }
 
     /// Keeps the rows of what has been planned already, and returns a scan of them with the same columns.
@@ -80,7 +107,10 @@ impl Planner<'_> {
             sites => sites.gang(self.environment.any_segment),
         };
         path.cost += cost::keep(self.volume(&path, profile.width()));
-        self.spools.insert(cte, Spool { profile, locus: path.locus, resident_row_ids: path.resident_row_ids.clone() });
+        self.spools.insert(
+            cte,
+            Spool { profile, locus: path.locus, resident_row_ids: path.resident_row_ids.clone(), vacant: Vec::new() },
+        );
         Definition { cte, sites, columns, path }
     }
 
@@ -124,7 +154,10 @@ impl Planner<'_> {
         let (seed_profile, seed) = self.plan(seed)?.into_best();
         let seed = self.gather(seed, site, seed_profile.width());
         let round = Profile::unknown(&columns, seed.rows * ROUNDS);
-        self.spools.insert(cte, Spool { profile: round, locus: site.into(), resident_row_ids: Vec::new() });
+        self.spools.insert(
+            cte,
+            Spool { profile: round, locus: site.into(), resident_row_ids: Vec::new(), vacant: Vec::new() },
+        );
 
         let depth = self.changing.len();
         self.changing.push(cte);

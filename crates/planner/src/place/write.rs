@@ -121,7 +121,7 @@ impl Planner<'_> {
         row_id: Column,
         if_repeated: Option<SqlError>,
     ) -> Result<Choices> {
-        let is_empty = matches!(&input, Logical::Values { rows, .. } if rows.is_empty());
+        let is_empty = self.is_vacant(&input, row_id.id);
         let Choices { profile, paths } = self.plan(input)?;
         let delete = |path: Path| {
             let rows = path.rows;
