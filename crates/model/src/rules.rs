@@ -124,6 +124,8 @@ pub enum Rule {
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
     BroadcastJoin,
+    /// Builds the table of a join to a dimension on one segment of a large cluster, and broadcasts that instead of the rows.
+    TableBroadcast,
     /// Sends a replicated input to the segments round robin, so that they share a join with a large result.
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.
@@ -267,7 +269,7 @@ pub enum Rule {
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
     MotionCollectors,
-    /// Lets the senders of a large cluster's motions send three times as much without asking for room.
+    /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.
     LargeMotionAllowances,
 
     // Evaluation of expressions, in `expr::eval`.

@@ -208,6 +208,8 @@ pub enum Move {
     Stay,
     Gather,
     Broadcast,
+    /// For a join's build side: see [`plan::physical::TableBroadcast`].
+    BroadcastTable,
     Redistribute,
     RoundRobin,
 }

@@ -190,6 +190,7 @@ impl Scatter {
         let ways = self.counts.len();
         let mut ends = std::mem::replace(&mut self.counts, vec![0; ways]);
         ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        // Zeroing brings it into the cache far faster than the scattered writes would.
         let mut order = vec![0; self.targets.len()];
         for (row, target) in (0..).zip(self.targets.drain(..)) {
             let place = &mut ends[usize::from(target)];
