@@ -228,7 +228,8 @@ impl Writer {
     /// Reads all of the writer's rows, and then some that zones, dictionaries and Bloom filters must find.
     async fn check(&mut self, session: &Session, model: &Model) -> Result<(), Interrupted> {
         let sought = model.rows.choose(&mut self.random).cloned().unwrap_or(Row::new(0));
-        let filters: [(String, &dyn Fn(&&Row) -> bool); 4] = [
+        type Filter<'a> = (String, &'a dyn Fn(&&Row) -> bool);
+        let filters: [Filter; 4] = [
             ("filler = md5(id::text) || md5((-id)::text)".to_owned(), &|_| true),
             (format!("day = {}", sought.day), &|row| row.day == sought.day),
             (format!("note = 'note {}'", sought.note), &|row| row.note == sought.note),
