@@ -33,6 +33,19 @@ next attempt. Whichever attempt ends, even a forsaken one, must have each row on
 
 **It is not deterministic.** A seed fixes the plan and the faults, and the threads do as they please. That would have taken a simulated scheduler and network under the executor.
 
+## The long runs
+
+All were of `32b27718`, with debug assertions, on a busy machine and on VMs.
+
+| Simulation | Seeds | Failed |
+| --- | --- | --- |
+| The protocol, with takeovers | 1,000,000, from seed 1,000,000 | none |
+| The real store | 1,000,000, from seed 0 | none |
+| Attempts | 210,000, from seed 0 | 12 |
+
+The 12 are all the seeds that were running at one moment, between 181,253 and 181,288. Each passed its limit of 120 s, with no wrong row. The machine was out of memory then, and the kernel counted
+160 s in which no task could run. The same executors then ran the next 8,700 seeds. That points to the machine, but does not rule out a hang.
+
 ## What is still only modelled
 
 - Raft, and the coordinators' disk.
