@@ -288,7 +288,7 @@ impl<'t> Subject<'t> {
         rest: impl Fn(&Positions) -> Result<Positions>,
     ) -> Result<Option<usize>> {
         if let Some(only) = candidates.as_one() {
-            return Ok(Some(only));
+            return Ok((span.start..=span.end).contains(&only).then_some(only));
         }
         let mut candidates = candidates.iter(self.text).filter(|at| (span.start..=span.end).contains(at));
         let mut preferred = || if shortest { candidates.next() } else { candidates.next_back() };

@@ -34,3 +34,5 @@ SELECT 'a' ~ '[\d-z]';
 SELECT 'a' ~ '[\y]';
 SELECT 'a' ~ '\u41';
 SELECT 'a' ~ '\x{61}';
+-- A repeat that gets nothing of the match, though its one possible round would take something.
+SELECT regexp_match('a', '($|ab*)*a');
