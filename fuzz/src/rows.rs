@@ -31,6 +31,7 @@ pub const SAMPLES: &[Sample] = &[
     (Type::TimestampTz, |n| format!("2025-03-01 12:{:02}:00+02", n % 60)),
     (Type::Uuid, |n| format!("{n:032}")),
     (Type::Json, |n| format!("[{n}, null]")),
+    (Type::Jsonb, |n| format!(r#"{{"legs":[{n}e-1,"\u00e9"],"id":{n}}}"#)),
     (Type::Char(Some(5)), |n| n.to_string()),
     (Type::TEXT_ARRAY, |n| format!("{{a,{n},NULL}}")),
 ];

@@ -11,7 +11,9 @@ use std::borrow::Cow;
 use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
 use crate::byte_search::find_byte;
+use crate::json::{self, Node};
 use crate::padding::{missing_blanks, without_padding};
+use crate::record;
 use crate::vector::cell::{Cell, MAX_BATCH_BYTES, check_size};
 
 pub const MAX_ARRAY_BYTES: usize = MAX_BATCH_BYTES;
@@ -67,10 +69,15 @@ pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()>
 /// Adds an element to an array of text. No text has a zero to escape.
 #[inline]
 pub(crate) fn push_text(text: &str, array: &mut Vec<u8>) -> Result<()> {
+    push_utf8(text.as_bytes(), array)
+}
+
+#[inline]
+pub(crate) fn push_utf8(text: &[u8], array: &mut Vec<u8>) -> Result<()> {
     check_size(array.len() + text.len() + 2)?;
     array.push(PRESENT);
-    debug_assert!(!text.contains('\0'), "text has a NUL");
-    array.extend_from_slice(text.as_bytes());
+    debug_assert!(!text.contains(&0), "text has a NUL");
+    array.extend_from_slice(text);
     array.push(0);
     Ok(())
 }
@@ -257,15 +264,24 @@ fn integer(bytes: &[u8]) -> i128 {
 /// Whether two elements of this type may be equal though their bytes differ.
 pub(crate) fn is_loose(element: Type) -> bool {
     matches!(element, Type::Float4 | Type::Float8 | Type::Numeric | Type::Interval | Type::Char(_))
+        || matches!(element, Type::Jsonb | Type::Record(_))
 }
 
 /// Bytes that are equal and in order as the elements are.
 pub(crate) fn element_key(element: &[u8], ty: Type) -> Cow<'_, [u8]> {
-    if !is_loose(ty) {
+    // Only a record's field can be an array.
+    if !is_loose(ty.element().unwrap_or(ty)) {
         return element.into();
     }
     let mut key = Vec::new();
     match cell(element, ty) {
+        Cell::Text(jsonb) if ty == Type::Jsonb => {
+            key.push(PRESENT);
+            json::key::write(Node::new(jsonb.as_bytes()), &mut key);
+        }
+        Cell::Bytes(bytes) => {
+            push_value(&Value::Bytes(part_keys(&bytes, ty).collect::<Vec<_>>().concat()), Layout::Bytes, &mut key)
+        }
         // Adding zero turns -0 into 0.
         Cell::Float(value) => push_value(&Value::Float(value + 0.0), Layout::F64, &mut key),
         Cell::Numeric(value) => {
@@ -280,10 +296,26 @@ pub(crate) fn element_key(element: &[u8], ty: Type) -> Cow<'_, [u8]> {
     key.into()
 }
 
-/// Bytes that are equal and in order as the arrays are.
-pub(crate) fn key(elements: Elements) -> Result<Vec<u8>> {
-    let mut key = Vec::new();
-    for part in elements.keys() {
+/// Those of an array's elements, or of a record's fields.
+fn part_keys(value: &[u8], ty: Type) -> Box<dyn Iterator<Item = Cow<'_, [u8]>> + '_> {
+    match ty {
+        Type::Record(_) => Box::new(record::fields(value).map(|field| element_key(field.element, field.ty))),
+        _ => Box::new(Elements::of(value, ty).keys()),
+    }
+}
+
+/// Bytes that are equal and in order as the arrays, records or `jsonb`s of this type are.
+pub(crate) fn key(value: &[u8], ty: Type) -> Result<Vec<u8>> {
+    let mut key = Vec::with_capacity(value.len());
+    if ty == Type::Jsonb {
+        memory::make_room(json::key::MOST_GROWTH * value.len())?;
+        json::key::write(Node::new(value), &mut key);
+        return Ok(key);
+    }
+    if let Type::Record(_) = ty {
+        record::check_comparable(value)?;
+    }
+    for part in part_keys(value, ty) {
         key.extend_from_slice(&part);
         check_size(key.len())?;
     }
@@ -323,7 +355,7 @@ mod tests {
                 let elements: Vec<Value> = picks.iter().map(|&pick| values[pick].clone()).collect();
                 let Value::Bytes(bytes) = array_value(ty, &elements) else { unreachable!() };
                 assert_eq!(array_elements(&bytes, ty).collect::<Vec<_>>(), elements);
-                if is_loose(element) { key(Elements::of(&bytes, ty)).unwrap() } else { bytes }
+                if is_loose(element) { key(&bytes, ty).unwrap() } else { bytes }
             };
             assert!(picks.sorted().map(sortable).tuple_windows().all(|(a, b)| a < b), "{ty}");
         }

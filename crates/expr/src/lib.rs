@@ -8,7 +8,7 @@
 //! So kernels never word an error and never look at NULLs, and a test can hold each against its definition.
 //!
 //! The folders are layers, and each imports only from those after it: `eval`, `typing`, `functions`, `template` (the
-//! patterns of `to_char`), `value_formats` (text and binary), `vector`, `numeric` and `time`.
+//! patterns of `to_char`), `value_formats` (text and binary), `json`, `vector`, `numeric` and `time`.
 
 /// An error with this SQLSTATE and message.
 macro_rules! error {
@@ -33,10 +33,12 @@ mod explain;
 mod format;
 mod functions;
 mod interest;
+mod json;
 pub mod numeric;
 mod padding;
 mod periods;
 mod properties;
+mod record;
 mod reg;
 mod simplify;
 mod sleep;
@@ -58,6 +60,7 @@ pub use functions::moments::Moments;
 pub use functions::{MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};
 pub use interest::{Interest, Wanted};
 pub use numeric::fit as fit_numeric;
+pub use record::record_heading;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
 pub use sleep::Sleep;
@@ -66,7 +69,7 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, array_type, call, call_system_function, coerce, common_type, compare, compare_any, empty_array,
+    Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
     fixed_scale, in_list, items_of_in, key_of, number_literal, unify,
 };
 pub use unnest::Unnester;

@@ -52,6 +52,7 @@ pub fn is_lossless_cast(from: Type, to: Type) -> bool {
         (_, Type::Decimal { .. }) => digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1),
         (_, Type::Numeric) => from.is_exact_number(),
         (Type::Int2 | Type::Int4 | Type::Float4, Type::Float8) => true,
+        (Type::Jsonb, Type::Json) | (Type::Record(_), Type::Record(_)) => true,
         (Type::Char(None), _) => false,
         (_, Type::Text | Type::Varchar(None)) => from.layout() == Layout::Text,
         (Type::Varchar(Some(a)) | Type::Char(Some(a)), Type::Varchar(Some(b))) => a <= b,
@@ -60,7 +61,7 @@ pub fn is_lossless_cast(from: Type, to: Type) -> bool {
 }
 
 /// Whether equal values may be held differently in a way that operators cannot allow for: by the blanks that pad
-/// them, or by the form of their elements.
+/// them, or by the form of their parts.
 pub fn needs_key(ty: Type) -> bool {
-    ty == Type::Char(None) || ty.element().is_some_and(array::is_loose)
+    matches!(ty, Type::Char(None) | Type::Jsonb | Type::Record(_)) || ty.element().is_some_and(array::is_loose)
 }

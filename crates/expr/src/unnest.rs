@@ -26,7 +26,7 @@ impl Unnester {
         let element_type = element_of(self.ty);
         let mut column = Builder::new(element_type, places.len());
         let no_elements = Elements::like(&[], element_type);
-        let is_text = element_type == Type::Text;
+        let is_text = matches!(element_type, Type::Text | Type::Json | Type::Jsonb);
         for (row, place) in places {
             if row != self.row {
                 (self.row, self.passed, self.passed_bytes) = (row, 0, 0);

@@ -11,7 +11,7 @@ use crate::ids::{QueryId, Site};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
 use crate::snapshot::{OwnWrites, SegmentStamp};
-use crate::types::{Registry, Type};
+use crate::types::{Registry, RowShape, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
 use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, Term, TxnId};
@@ -100,7 +100,11 @@ crate::formats! {
         32 => AclItem,
         33 => NodeTree,
         34 => AnyArray,
+        #[since(V2)] 170 => Jsonb,
+        #[since(V2)] 171 => Record(0 => shape: RowShape),
     }
+
+    struct RowShape { 0 => number: i32 }
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
 

@@ -36,5 +36,5 @@ pub use lock::LockMode;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, SegmentStamp};
-pub use types::{Layout, Registry, Type};
+pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Numeric, Value};

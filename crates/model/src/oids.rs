@@ -1,6 +1,6 @@
 //! PostgreSQL's numbers for types, and the one integer, the modifier, in which it gives a length or a precision.
 
-use crate::{Registry, Type};
+use crate::{Registry, RowShape, Type};
 
 /// A row of `pg_type`, for a type that is not an array.
 pub struct KnownType {
@@ -46,10 +46,11 @@ pub const TYPES: &[KnownType] = &[
     known(2202, 2207, "regprocedure", Type::Reg(Registry::Procedure)),
     known(2205, 2210, "regclass", Type::Reg(Registry::Class)),
     known(2206, 2211, "regtype", Type::Reg(Registry::Type)),
-    known(2249, 0, "record", Type::Numbered(Element::ANY)),
+    known(2249, 2287, "record", Type::Record(RowShape::ANY)),
     known(2277, 0, "anyarray", Type::AnyArray),
     known(2278, 0, "void", Type::Void),
     known(2950, 2951, "uuid", Type::Uuid),
+    known(3802, 3807, "jsonb", Type::Jsonb),
     known(4089, 4090, "regnamespace", Type::Reg(Registry::Namespace)),
     known(4096, 4097, "regrole", Type::Reg(Registry::Role)),
     known(5069, 271, "xid8", Type::Xid8),
@@ -63,6 +64,7 @@ const NO_MODIFIER: i32 = -1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Element {
     pub(crate) oid: u16,
+    /// For a record, the number of its shape.
     pub(crate) modifier: i32,
 }
 
@@ -75,7 +77,10 @@ impl Element {
     }
 
     pub fn ty(self) -> Type {
-        Type::from_oid(self.oid.into()).unwrap_or(Type::Unknown).with_modifier(self.modifier)
+        match Type::from_oid(self.oid.into()) {
+            Some(Type::Record(_)) => Type::Record(RowShape { number: self.modifier }),
+            ty => ty.unwrap_or(Type::Unknown).with_modifier(self.modifier),
+        }
     }
 }
 
@@ -86,16 +91,27 @@ impl Type {
     pub const INT4_ARRAY: Type = Type::Array(Element::plain(23));
     pub const TEXT_ARRAY: Type = Type::Array(Element::plain(25));
     pub const OID_ARRAY: Type = Type::Array(Element::plain(26));
+    pub const JSON_ARRAY: Type = Type::Array(Element::plain(114));
+    pub const JSONB_ARRAY: Type = Type::Array(Element::plain(3802));
+    pub const BYTEA_ARRAY: Type = Type::Array(Element::plain(17));
     pub const ACL: Type = Type::Array(Element::plain(1033));
 
     /// The type of arrays of this, if there is one.
     pub fn array(self) -> Option<Type> {
         let known = self.known().filter(|known| known.array_oid != 0)?;
-        Some(Type::Array(Element { oid: known.oid as u16, modifier: self.modifier() }))
+        let modifier = match self {
+            Type::Numbered(_) => return None,
+            Type::Record(shape) => shape.number,
+            _ => self.modifier(),
+        };
+        Some(Type::Array(Element { oid: known.oid as u16, modifier }))
     }
 
     fn known(self) -> Option<&'static KnownType> {
-        let bare = if let Type::Numbered(_) = self { Type::Numbered(Element::ANY) } else { self.unconstrained() };
+        let bare = match self {
+            Type::Numbered(_) | Type::Record(_) => Type::Record(RowShape::ANY),
+            _ => self.unconstrained(),
+        };
         TYPES.iter().find(|known| known.ty == bare)
     }
 
@@ -120,7 +136,7 @@ impl Type {
         match self {
             Type::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_BASE,
             Type::Char(Some(length)) | Type::Varchar(Some(length)) => length as i32 + MODIFIER_BASE,
-            Type::Array(element) | Type::ZeroBasedArray(element) => element.modifier,
+            Type::Array(element) | Type::ZeroBasedArray(element) => element.ty().modifier(),
             _ => NO_MODIFIER,
         }
     }

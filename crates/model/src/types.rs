@@ -51,6 +51,10 @@ pub enum Type {
     InternalChar,
     /// Text that has been checked. It has no order and no equality.
     Json,
+    /// Held as the text that PostgreSQL shows for it. That keeps a number's places, so its bits do not compare as its values do.
+    Jsonb,
+    /// A row as a value. It is never stored, and its bits do not compare as its values do.
+    Record(RowShape),
     /// What a function gives that is called only for its effect: empty text.
     Void,
     /// An oid that shows as a name, such as `regclass`.
@@ -60,7 +64,7 @@ pub enum Type {
     /// Arrays of `smallint` and of `oid`, with subscripts from 0.
     Int2Vector,
     OidVector,
-    /// The only record: an array's element `x` and its place `n`, as `information_schema._pg_expandarray` gives them.
+    /// A record of release 0.1: an array's element `x` and its place `n`, as `information_schema._pg_expandarray` gives them.
     Numbered(Element),
     /// What a cast to an array makes of an `int2vector` or `oidvector`: to a client an array, but with subscripts from 0.
     ZeroBasedArray(Element),
@@ -74,6 +78,17 @@ pub enum Type {
     NodeTree,
     /// `anyarray` as the type of a catalog's column: an array whose type varies by row, held as its text.
     AnyArray,
+}
+
+/// Stands for the names and types of a record's fields. The binder numbers those that a statement has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RowShape {
+    pub number: i32,
+}
+
+impl RowShape {
+    /// For a function's parameter, and for a NULL.
+    pub const ANY: RowShape = RowShape { number: -1 };
 }
 
 /// What an oid may stand for.
@@ -125,12 +140,12 @@ impl Type {
             Type::Numeric => Layout::Numeric,
             Type::Interval => Layout::Interval,
             Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => Layout::Text,
-            Type::Name | Type::InternalChar | Type::Json | Type::Void => Layout::Text,
+            Type::Name | Type::InternalChar | Type::Json | Type::Jsonb | Type::Void => Layout::Text,
             Type::Xid | Type::Xid8 => Layout::I64,
             Type::AclItem | Type::NodeTree | Type::AnyArray => Layout::Text,
             Type::Uuid | Type::Bytea | Type::Reg(_) => Layout::Bytes,
             Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
-            Type::ZeroBasedArray(_) => Layout::Bytes,
+            Type::ZeroBasedArray(_) | Type::Record(_) => Layout::Bytes,
         }
     }
 
@@ -151,6 +166,11 @@ impl Type {
     /// The subscript of an array's first element.
     pub fn lower_bound(self) -> i64 {
         if matches!(self, Type::Int2Vector | Type::OidVector | Type::ZeroBasedArray(_)) { 0 } else { 1 }
+    }
+
+    /// Whether it is a record, or an array of them.
+    pub fn has_records(self) -> bool {
+        matches!(self.element().unwrap_or(self), Type::Record(_))
     }
 
     pub fn is_integer(self) -> bool {
@@ -229,6 +249,7 @@ impl fmt::Display for Type {
             Type::Name => "name",
             Type::InternalChar => "\"char\"",
             Type::Json => "json",
+            Type::Jsonb => "jsonb",
             Type::Void => "void",
             Type::Reg(Registry::Class) => "regclass",
             Type::Reg(Registry::Type) => "regtype",
@@ -239,7 +260,7 @@ impl fmt::Display for Type {
             Type::Array(element) | Type::ZeroBasedArray(element) => return write!(f, "{}[]", element.ty()),
             Type::Int2Vector => "int2vector",
             Type::OidVector => "oidvector",
-            Type::Numbered(_) => "record",
+            Type::Numbered(_) | Type::Record(_) => "record",
             Type::Xid => "xid",
             Type::Xid8 => "xid8",
             Type::AclItem => "aclitem",

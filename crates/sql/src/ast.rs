@@ -24,7 +24,7 @@ pub(crate) enum Expr {
     /// The word DEFAULT.
     Default,
     Cast(Box<Expr>, Box<TypeName>),
-    /// The collation is one that compares bytes, as all text is compared.
+    /// The collation is one that compares bytes, as all text is compared. It may know the cases of more letters.
     Collate(Box<Expr>, String),
     Prefix(String, Box<Expr>),
     Infix(Box<Expr>, String, Box<Expr>),
@@ -81,6 +81,8 @@ pub(crate) enum Expr {
     Grouping(Vec<Expr>),
     /// `name => value`, among the arguments of a call.
     NamedArgument(String, Box<Expr>),
+    /// `VARIADIC array`, as the last argument of a call.
+    Variadic(Box<Expr>),
 }
 
 #[derive(Clone, PartialEq)]
@@ -109,6 +111,8 @@ pub(crate) enum QuantifiedSet {
 #[derive(Clone, PartialEq)]
 pub(crate) enum Access {
     Field(String),
+    /// `.*`
+    AllFields,
     Index(Expr),
     Slice(Option<Expr>, Option<Expr>),
 }
@@ -275,12 +279,24 @@ pub(crate) enum FromSource {
         name: String,
         args: Vec<Expr>,
         with_ordinality: bool,
+        /// `AS (name type, ...)`, for a function that gives whichever columns it is asked for.
+        definitions: Vec<(String, TypeName)>,
     },
+    Sample(Box<Sample>),
     Subquery {
         query: Box<Query>,
         lateral: bool,
     },
     Join(Box<Join>),
+}
+
+/// `table TABLESAMPLE method (percentage) REPEATABLE (seed)`.
+#[derive(PartialEq)]
+pub(crate) struct Sample {
+    pub table: FromItem,
+    pub method: String,
+    pub percentage: Expr,
+    pub seed: Option<Expr>,
 }
 
 #[derive(PartialEq)]

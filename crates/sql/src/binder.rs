@@ -12,9 +12,10 @@ use plan::logical::Logical;
 use crate::ast::MAX_DEPTH;
 use crate::column_names::column_positions;
 use crate::deferred::Deferred;
+use crate::letter_case::LetterCases;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
-use crate::scope::{Clause, Cte, Level};
+use crate::scope::{Clause, Cte, Level, Shape};
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
 use crate::{Environment, Statement};
 
@@ -85,6 +86,9 @@ pub(crate) struct Binder<'a> {
     pub collation: Option<String>,
     /// Those that the views, defaults and checks which it reads name.
     pub stored_collations: BTreeSet<String>,
+    pub letter_cases: LetterCases,
+    /// The fields of the records that the statement makes. A [`model::RowShape`] is a position here.
+    pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
@@ -117,6 +121,8 @@ impl<'a> Binder<'a> {
             frozen: None,
             collation: None,
             stored_collations: BTreeSet::new(),
+            letter_cases: LetterCases::default(),
+            shapes: Vec::new(),
             denial: None,
             parameters,
             inferred_types: Vec::new(),
@@ -279,6 +285,7 @@ impl<'a> Binder<'a> {
         if let Some(&places) = self.declared_places.get(expr) {
             self.declared_places.insert(column.into(), places);
         }
+        self.letter_cases.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
         column

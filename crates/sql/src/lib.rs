@@ -22,6 +22,7 @@ mod define;
 mod environment;
 mod in_memory;
 mod keywords;
+mod letter_case;
 mod query;
 mod recorder;
 mod refusal;

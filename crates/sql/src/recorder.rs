@@ -13,6 +13,10 @@ pub(crate) struct Recorder {
     pub columns: HashMap<*const ast::Expr, Column>,
     /// The columns that each `*` stands for.
     pub stars: HashMap<*const ast::Expr, Vec<Field>>,
+    /// The references to whole rows, with what each stands for.
+    pub whole_rows: HashMap<*const ast::Expr, Source>,
+    /// The names of the fields that each `(value).*` stands for.
+    pub expansions: HashMap<*const ast::Expr, Vec<String>>,
     pub labels: HashMap<*const ast::Expr, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
     pub outputs: HashMap<*const ast::Expr, usize>,

@@ -11,7 +11,7 @@ use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Field, Source};
+use crate::scope::{Field, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 
@@ -150,6 +150,7 @@ impl Binder<'_> {
         };
         let numbered = source.fields.iter().zip(relation.columns());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
+        source.row = WholeRow::OfRelation;
         source.name = vec![relation.name().schema.clone(), relation.name().name.clone()];
         Ok((plan, source))
     }
@@ -162,6 +163,7 @@ impl Binder<'_> {
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
             self.note_declared(&column.into(), stored.second_digits);
+            self.letter_cases.note_stored(column);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });
         }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use expr::{Aggregate, Column, ColumnId, Expr};
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
 use plan::Window;
 use plan::logical::CteId;
 
@@ -33,6 +33,41 @@ pub(crate) struct Source {
     pub needs_qualifier: bool,
     /// Set while the FROM items that may not refer to it are bound: it is being changed, or is left of a RIGHT or FULL JOIN.
     pub is_off_limits: bool,
+    pub row: WholeRow,
+    /// How many outer joins of its FROM may put NULLs in the place of its rows.
+    pub outer_joins: usize,
+}
+
+/// What the name of a FROM item means as a value.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum WholeRow {
+    /// A record of its fields.
+    #[default]
+    Anonymous,
+    /// The same, but PostgreSQL gives it the relation's own type.
+    OfRelation,
+    /// The same, but a stored definition cannot name it: it is a join, or a relation whose columns have been given other names.
+    Reshaped,
+    /// Its only field, which is a function's result.
+    Scalar,
+}
+
+/// The names and types of a record's fields.
+#[derive(PartialEq)]
+pub(crate) struct Shape {
+    pub fields: Vec<(String, Type)>,
+    /// Whether `record` is what PostgreSQL would call its type.
+    pub is_anonymous: bool,
+    /// How many levels of records and arrays it has.
+    pub depth: usize,
+}
+
+/// A column that is true where a FROM item has a row, and NULL where an outer join has put NULLs in its place.
+pub(crate) struct Presence {
+    pub marker: Column,
+    /// One of the item's columns.
+    pub anchor: Column,
+    pub outer_joins: usize,
 }
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -109,6 +144,8 @@ pub(crate) struct Level {
     pub window_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
+    /// The markers that whole rows need, which are added to the plan of FROM once all its uses are known.
+    pub presences: Vec<Presence>,
 }
 
 /// A name that WITH has defined.
@@ -172,6 +209,9 @@ impl Source {
         let Some(alias) = alias else { return Ok(self) };
         self.name = vec![alias.name.clone()];
         rename_fields(&mut self.fields, alias, "table")?;
+        if self.row == WholeRow::OfRelation && !alias.columns.is_empty() {
+            self.row = WholeRow::Reshaped;
+        }
         Ok(self)
     }
 }
@@ -212,8 +252,10 @@ impl Binder<'_> {
     pub fn in_level<T>(&mut self, level: Level, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(level);
         let bound = bind(self);
-        let window_error = self.levels.pop().and_then(|level| level.window_error);
-        bound.and_then(|bound| window_error.map_or(Ok(bound), Err))
+        let Level { window_error, presences, .. } = self.levels.pop().unwrap_or_default();
+        let bound = bound?;
+        crate::refusal::refuse(!presences.is_empty(), "a whole row from an outer join, outside a SELECT,")?;
+        window_error.map_or(Ok(bound), Err)
     }
 
     pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -248,9 +290,6 @@ impl Binder<'_> {
             find_field([source].into_iter(), name)?.map(|column| Ok((depth, column)))
         };
         let (depth, column) = found.unwrap_or_else(|| {
-            if qualifier.is_empty() && self.source(&[name.to_owned()]).is_ok() {
-                return Err(SqlError::unsupported("a reference to a whole row"));
-            }
             let spelling = qualifier.last().map_or_else(|| format!("\"{name}\""), |table| format!("{table}.{name}"));
             Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {spelling} does not exist")))
         })?;

@@ -7,17 +7,37 @@ use plan::logical::{Logical, Series};
 pub(crate) const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
 
 pub(crate) fn returns_set(name: &str) -> bool {
-    const OF_VALUES: [&str; 5] =
-        ["generate_series", "generate_subscripts", "unnest", "string_to_table", "regexp_split_to_table"];
-    OF_VALUES.contains(&name) || column_names(name).is_some()
+    const OF_VALUES: [&str; 6] = [
+        "generate_series",
+        "generate_subscripts",
+        "unnest",
+        "string_to_table",
+        "regexp_split_to_table",
+        "regexp_matches",
+    ];
+    OF_VALUES.contains(&name) || json_function(name) == Some("object_keys") || column_names(name).is_some()
 }
 
-/// Those of a function that returns records.
+/// What follows `json_` or `jsonb_` in its name.
+pub(crate) fn json_function(name: &str) -> Option<&str> {
+    name.strip_prefix("json_").or(name.strip_prefix("jsonb_"))
+}
+
+/// Whether its caller says which columns it gives.
+pub(crate) fn has_defined_columns(name: &str) -> bool {
+    matches!(json_function(name), Some("to_record" | "to_recordset" | "populate_record" | "populate_recordset"))
+}
+
+/// Those of a function that names its columns.
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
         "pg_get_keywords" => Some(&["word", "catcode", "barelabel", "catdesc", "baredesc"]),
-        _ => None,
+        _ => match json_function(function)? {
+            "array_elements" | "array_elements_text" => Some(&["value"]),
+            "each" | "each_text" => Some(&["key", "value"]),
+            _ => None,
+        },
     }
 }
 

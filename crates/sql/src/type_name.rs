@@ -1,6 +1,7 @@
 //! From the names of types to [`Type`]s.
 
 use model::oids::TYPES;
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Type};
 
 use crate::ast;
@@ -9,7 +10,7 @@ use crate::refusal::refuse;
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
 /// PostgreSQL's types that Ledgerline lacks.
-const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range int8range jsonb line lseg macaddr \
+const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range int8range jsonpath line lseg macaddr \
     money numrange path point polygon serial serial2 serial4 serial8 smallserial timetz tsquery tsrange tstzrange \
     tsvector varbit xml";
 
@@ -46,7 +47,10 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
     let ty = match (name, modifiers) {
         (_, []) if let Some(known) = TYPES.iter().find(|known| known.name == name) => {
             let is_only_read = matches!(known.ty, Type::Xid | Type::AclItem | Type::NodeTree | Type::AnyArray);
-            refuse(is_only_read || matches!(known.ty, Type::Unknown | Type::Numbered(_)), &format!("type {name}"))?;
+            refuse(is_only_read || matches!(known.ty, Type::Unknown | Type::Record(_)), &format!("type {name}"))?;
+            if known.ty == Type::Jsonb {
+                version::require(FormatVersion::V2, "type jsonb")?;
+            }
             known.ty
         }
         _ if let Some(element) =
@@ -91,8 +95,15 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
 pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
-        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))),
+        Some(name) if knows_unicode(name) => Ok(()),
+        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))
+            .hint("For upper and lower case beyond ASCII, use COLLATE \"C.utf8\".")),
     }
+}
+
+/// Whether letters beyond ASCII have a case under this collation. The last name is PostgreSQL 17's.
+pub(crate) fn knows_unicode(collation: &str) -> bool {
+    matches!(collation, "C.utf8" | "C.UTF-8" | "pg_c_utf8")
 }
 
 /// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.

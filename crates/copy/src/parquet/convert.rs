@@ -30,7 +30,7 @@ pub fn check(from: &DataType, to: Type) -> Result<()> {
         DataType::Date32 => to == Type::Date,
         DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
-        DataType::Utf8View => is_text || to == Type::Uuid,
+        DataType::Utf8View => is_text || matches!(to, Type::Uuid | Type::Json | Type::Jsonb),
         // Some writers do not mark their strings as such.
         DataType::BinaryView => is_text || is_bytes,
         DataType::FixedSizeBinary(_) => is_bytes,

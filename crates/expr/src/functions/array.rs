@@ -27,7 +27,9 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible()
         .means(Meaning::Subscript),
     making(function("slice", &[ANY_ARRAY, Int4, Int4], ANY, slice)).infallible(),
-    function("array_key", &[ANY_ARRAY], Bytea, |r| ok(array::key(elements(r, 0))?)),
+    function("array_key", &[ANY_ARRAY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?)),
+    function("(key)", &[ANY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?))
+        .infallible_if(|args, _| args[0].ty() == Type::Jsonb),
     function("cardinality", &[ANY_ARRAY], Int4, |r| ok(elements(r, 0).count())).infallible(),
     function("array_ndims", &[ANY_ARRAY], Int4, |r| ok(bounds(r).map(|_| 1))).infallible(),
     function("array_dims", &[ANY_ARRAY], Text, |r| ok(bounds(r).map(|(lower, upper)| format!("[{lower}:{upper}]")))),

@@ -10,6 +10,7 @@ use super::{ANY, Overload, WRITTEN, function, ok};
 use crate::array::{self, Elements};
 use crate::context::Clock;
 use crate::errors::out_of_range;
+use crate::json::{Kind, Node};
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
 use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
 use crate::padding::without_padding;
@@ -77,6 +78,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
         (Cell::Text(text), Int4) if from == InternalChar => {
             ok(text.bytes().next().map_or(0, |code| i32::from(code as i8)))
         }
+        (Cell::Text(jsonb), _) if from == Jsonb && to.layout() != Layout::Text => from_jsonb(&jsonb, to, clock),
         (value, _) if to.layout() == Layout::Text => {
             let spelled = match value {
                 Cell::Text(text) => text,
@@ -128,6 +130,18 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
         (Cell::Numeric(value), Float8) => ok(digits::to_float(value)),
         (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
         (value, _) => Ok(value),
+    }
+}
+
+/// A scalar as a number or a boolean. An integer is rounded, as it would be from a numeric.
+fn from_jsonb(jsonb: &str, to: Type, clock: &Clock) -> Result<Cell<'static>> {
+    match (Node::new(jsonb.as_bytes()).kind(), to) {
+        (Kind::Boolean, Type::Bool) => ok(jsonb == "true"),
+        (Kind::Number, _) if to.is_integer() => {
+            convert(digits::parse(jsonb, Some(0))?.into(), Type::Numeric, to, true, clock)
+        }
+        (Kind::Number, _) if to != Type::Bool => Ok(text::read(jsonb, to, clock)?.into_owned()),
+        (kind, _) => fail!(INVALID_PARAMETER_VALUE, "cannot cast jsonb {} to type {to}", kind.name()),
     }
 }
 

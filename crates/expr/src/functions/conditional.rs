@@ -7,7 +7,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::call::{Call, Row};
 use super::{ANY, Meaning, Overload, function, ok};
-use crate::array::{self, Elements};
+use crate::array;
 use crate::padding::without_padding;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -55,8 +55,8 @@ fn order(r: Row, a: usize, b: usize) -> Result<Option<Ordering>> {
         Cell::Text(text) if r.ty(position) == Type::Char(None) => {
             Cell::Text(without_padding(text)).into_value(Type::Text)
         }
-        Cell::Bytes(bytes) if needs_key(r.ty(position)) => {
-            array::key(Elements::of(&bytes, r.ty(position))).map(Value::Bytes)
+        Cell::Text(_) | Cell::Bytes(_) if needs_key(r.ty(position)) => {
+            array::key(r.bytes(position), r.ty(position)).map(Value::Bytes)
         }
         cell => cell.into_value(r.ty(position)),
     };

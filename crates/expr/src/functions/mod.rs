@@ -19,11 +19,14 @@ mod like;
 mod math;
 pub(crate) mod moments;
 mod positions;
+mod record;
 mod regex;
 mod regex_dialect;
 mod released;
+mod sample;
 mod string;
 mod submatch;
+mod unicode;
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
@@ -49,12 +52,18 @@ const FAMILIES: &[&[Overload]] = &[
     decimal::FUNCTIONS,
     fields::FUNCTIONS,
     formatting::FUNCTIONS,
-    json::FUNCTIONS,
+    json::access::FUNCTIONS,
+    json::build::FUNCTIONS,
+    json::change::FUNCTIONS,
+    json::expand::FUNCTIONS,
     like::FUNCTIONS,
     math::FUNCTIONS,
     moments::FUNCTIONS,
+    record::FUNCTIONS,
     regex::FUNCTIONS,
+    sample::FUNCTIONS,
     string::FUNCTIONS,
+    unicode::FUNCTIONS,
 ];
 
 /// Divides an exact sum by the number of its terms. Unlike other divisions it cannot fail: a sum of none is NULL.
@@ -311,12 +320,11 @@ pub fn has_function(name: &str) -> bool {
 
 /// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
 pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
-    const PREFIXES: &str =
-        "array_fill array_to_ json to_jsonb row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep_ regexp_matches";
+    const PREFIXES: &str = "array_fill array_to_ts json_populate_ jsonb_populate_ json_to_ts jsonb_to_ts jsonb_path_ xml to_ts ts_ txid_ pg_advisory pg_sleep_";
     const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit hashtext lastval \
         nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr";
     match (name, types) {
-        ("->" | "->>" | "#>" | "#>>", [Type::Json, _]) => true,
+        ("@?" | "@@", [Type::Jsonb, _]) => true,
         ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,
         ("~<~" | "~<=~" | "~>=~" | "~>~" | "width_bucket", [_, _]) => true,
         _ => {
@@ -329,7 +337,7 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
 
 /// The functions through which PostgreSQL reads and writes a type's values, such as `float8out` and `date_send`.
 fn is_type_conversion(name: &str) -> bool {
-    const TYPES: &str = "array_ bool bpchar bytea char date_ float4 float8 int2 int4 int8 interval_ name numeric_ oid \
+    const TYPES: &str = "array_ bool bpchar bytea char date_ float4 float8 int2 int4 int8 interval_ json_ jsonb_ name numeric_ oid \
         text time_ timestamp_ timestamptz_ uuid_ varchar";
     let mut directions = TYPES.split(' ').filter_map(|ty| name.strip_prefix(ty));
     directions.any(|direction| ["in", "out", "send", "recv"].contains(&direction))
@@ -339,6 +347,7 @@ fn is_type_conversion(name: &str) -> bool {
 pub(crate) fn family(ty: Type) -> Type {
     match ty {
         Type::Decimal { .. } => Type::Numeric,
+        Type::Record(_) => crate::record::ANY_RECORD,
         _ if ty.is_string() => Type::Text,
         _ if ty.element().is_some() => ANY_ARRAY,
         other => other,
@@ -348,7 +357,7 @@ pub(crate) fn family(ty: Type) -> Type {
 /// The overload that was chosen for a call, whose arguments therefore match its parameters.
 pub(crate) fn resolved(name: &str, args: &[Expr]) -> Option<&'static Overload> {
     let admits = |parameter: Type, ty: Type| {
-        parameter == ANY || parameter == family(ty) || (parameter, ty) == (Type::Text, Type::Unknown)
+        [ANY, family(ty), ty].contains(&parameter) || (parameter, ty) == (Type::Text, Type::Unknown)
     };
     let candidates = overloads(name).iter().copied().filter(|overload| overload.takes(args.len()));
     candidates.into_iter().find(|overload| (0..).zip(args).all(|(i, arg)| admits(overload.parameter(i), arg.ty())))

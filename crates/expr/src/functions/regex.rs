@@ -53,6 +53,9 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .optional(2),
     writer("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
+    // There are no arrays of arrays, so each row of `regexp_matches` travels as the bytes of its array.
+    writer("(regexp_matches)", &[Text, Text, Text], Type::BYTEA_ARRAY, groups_of_each).optional(1),
+    function("(as_text_array)", &[Type::Bytea], Type::TEXT_ARRAY, |r| ok(r.bytes(0))).infallible(),
     writer("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
         ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
@@ -280,6 +283,21 @@ fn groups(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
     let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Written::Null) };
+    write_groups(&pattern, text, whole, out)
+}
+
+fn groups_of_each(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    let pattern = pattern(r, 2)?;
+    let mut groups = Vec::new();
+    for whole in pattern.matches(r.text(0), 0).take(if pattern.is_global { usize::MAX } else { 1 }) {
+        groups.clear();
+        write_groups(&pattern, r.text(0), whole?, &mut groups)?;
+        array::push(groups.as_slice().into(), Type::Bytea, out)?;
+    }
+    WRITTEN
+}
+
+fn write_groups(pattern: &Pattern, text: &str, whole: Range<usize>, out: &mut Vec<u8>) -> Result<Written> {
     let groups = pattern.groups(text, whole.clone())?;
     for number in pattern.first_group()..pattern.first.captures_len() {
         let span = if number == 0 { Some(whole.clone()) } else { groups.get(number) };

@@ -8,11 +8,12 @@ use crate::time::{DATES, DAY, TIMESTAMPS};
 use crate::{Coercion, Context, Format, ValueWriter, call, coerce, evaluate_constant};
 
 #[rustfmt::skip]
-const TYPES: [Type; 25] = {
+const TYPES: [Type; 27] = {
     use Type::*;
     [
         Bool, Int2, Int4, Int8, Float4, Float8, Numeric, Decimal { precision: 38, scale: 38 }, Text, Char(Some(3)), Date,
-        Time, Timestamp, TimestampTz, Interval, Uuid, Bytea, Oid, Name, InternalChar, Json, Int2Vector, Type::TEXT_ARRAY,
+        Time, Timestamp, TimestampTz, Interval, Uuid, Bytea, Oid, Name, InternalChar, Json, Jsonb, Int2Vector, crate::record::ANY_RECORD,
+        Type::TEXT_ARRAY,
         Type::INT4_ARRAY, Type::CHAR_ARRAY,
     ]
 };
@@ -21,6 +22,10 @@ const TYPES: [Type; 25] = {
 const SCRAPS: &str = "0 1 9 12 59 2025 99999999999 2147483647 9223372036854775807 - + : . , / é 𝄞 e T Z P % _ \\ \" ( ) \
     [ ] | * ? { } ^ $ # s jan day year week hours ago bc pm j now UTC YYYY Y,YYY MM DD Mon Dy HH MI SSSS MS FF6 TZH \
     IYYY IW IDDD DDD CC J RM RN FM FX TH S V EEEE PR hex base64 epoch millennium julian";
+
+const JSONBS: [&str; 8] =
+    ["1", "-0.50", "null", r#""é\n""#, "[]", "{}", r#"[1, ["0"], {"0": null}]"#, r#"{"0": {"1": [true]}, "é": null}"#];
+const JSONS: [&str; 4] = [" 1e999999 ", r#""\u0000""#, r#"["\ud800"]"#, r#"{"0":1 , "0" :[ ]}"#];
 
 fn awkward(random: &mut StdRng, ty: Type) -> Value {
     let mut among = |least: i64, most: i64| {
@@ -59,7 +64,19 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
             crate::array_value(ty, &items[random.random_range(0..=3)..])
         }
         Type::Oid => Value::Int(among(0, u32::MAX.into()).into()),
-        Type::InternalChar | Type::Json => Value::Text("1".to_owned()),
+        Type::InternalChar => Value::Text("1".to_owned()),
+        Type::Json => Value::Text(JSONBS.iter().chain(&JSONS).choose(random).unwrap().to_string()),
+        Type::Jsonb => Value::Text(JSONBS.choose(random).unwrap().to_string()),
+        Type::Record(_) => {
+            let types = [Type::TimestampTz, Type::Jsonb, Type::TEXT_ARRAY];
+            let fields = types.map(|ty| Expr::Literal(awkward(random, ty), ty));
+            let heading = crate::record_heading(types.map(|ty| ("é", ty)));
+            evaluate_constant(
+                &call("(row)", [heading].into_iter().chain(fields).collect()).unwrap(),
+                &Context::default(),
+            )
+            .unwrap()
+        }
         Type::Name => Value::Text("é".repeat(31)),
         Type::Uuid => Value::Bytes(vec![7; 16]),
         Type::Bytea => Value::Bytes((0..among(0, 3)).map(|_| random.random()).collect()),
@@ -87,8 +104,9 @@ fn answers_or_refuses(expr: Result<Expr>, context: &Context) {
 fn no_argument_makes_a_function_panic() {
     let random = &mut StdRng::seed_from_u64(0);
     let context = Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() };
-    // Only the binder can call the one that makes a record, and it gives it one element.
-    for overload in FAMILIES.iter().copied().flatten().filter(|overload| overload.names != "(numbered)") {
+    // Only the binder can call these, and they trust it for the form of their arguments.
+    let trusting = ["(numbered)", "(row)", "(field)", "(key)", "(as_text_array)"];
+    for overload in FAMILIES.iter().copied().flatten().filter(|overload| !trusting.contains(&overload.names)) {
         let name = overload.names.split(' ').next().unwrap();
         for _ in 0..if overload.parameters.contains(&Type::Text) { 3000 } else { 300 } {
             let count = overload.parameters.len() - random.random_range(0..=overload.optional);

@@ -40,6 +40,9 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
         return Ok(args);
     };
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
+    if overload.meaning == Some(Meaning::Containment) && types.contains(&Type::Jsonb) {
+        return Ok(args);
+    }
     let mismatch = || no_such_function(name, &types);
     let mut elements = Vec::new();
     for (position, &ty) in types.iter().enumerate() {

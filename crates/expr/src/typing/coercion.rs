@@ -1,5 +1,6 @@
 //! Which casts are allowed where, and the type on which several expressions meet.
 
+use itertools::Itertools;
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::scale::{self, fixed_scale};
@@ -29,6 +30,8 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
         (Type::Text | Type::Varchar(_), Type::Reg(Registry::Class)) => Some(Coercion::Implicit),
         (Type::Oid | Type::Reg(_), Type::Int4 | Type::Int8) => Some(Coercion::Assignment),
         (Type::Reg(a), Type::Reg(b)) if a != b => None,
+        (Type::Json, Type::Jsonb) | (Type::Jsonb, Type::Json) => Some(Coercion::Assignment),
+        (Type::Jsonb, _) if to == Type::Bool || to_category == Category::Number => Some(Coercion::Explicit),
         (Type::Int4, Type::InternalChar) | (Type::InternalChar, Type::Int4) => Some(Coercion::Explicit),
         (Type::Int2 | Type::Int8, Type::InternalChar) => None,
         _ if from_category == to_category && from_rank <= to_rank => Some(Coercion::Implicit),
@@ -93,7 +96,10 @@ pub fn key_of(expr: Expr) -> Expr {
     match expr.ty() {
         ty if !needs_key(ty) => expr,
         Type::Char(None) => coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text"),
-        _ => Expr::Call { name: "array_key".to_owned(), args: vec![expr], ty: Type::Bytea },
+        ty => {
+            let name = if ty.element().is_some() { "array_key" } else { "(key)" };
+            Expr::Call { name: name.to_owned(), args: vec![expr], ty: Type::Bytea }
+        }
     }
 }
 
@@ -101,7 +107,7 @@ fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
     let from = from.element().unwrap_or(from);
     let to = to.element().unwrap_or(to);
     let is_datetime = matches!(to, Type::Date | Type::Time | Type::Timestamp);
-    matches!(from, Type::TimestampTz | Type::Numbered(_))
+    matches!(from, Type::TimestampTz | Type::Numbered(_) | Type::Record(_))
         || matches!(to, Type::TimestampTz | Type::Reg(_))
         || is_datetime && matches!(value, Value::Text(text) if mentions_present(text))
 }
@@ -124,10 +130,21 @@ pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
     }
 }
 
+/// PostgreSQL takes any record for any other until it looks at their values. Here a value's fields are known beforehand.
+pub(super) fn check_one_shape(types: &[Type]) -> Result<()> {
+    let mut records = types.iter().filter(|ty| ty.has_records()).map(|&ty| ty.element().unwrap_or(ty));
+    if records.all_equal() {
+        Ok(())
+    } else {
+        Err(SqlError::unsupported("mixing rows whose fields differ in their names or types"))
+    }
+}
+
 fn meet_all(construct: &str, types: impl IntoIterator<Item = Type>) -> Result<Type> {
     let mut known = types.into_iter().filter(|&ty| ty != Type::Unknown);
     let first = known.next().unwrap_or(Type::Text);
     known.try_fold(first, |a, b| {
+        check_one_shape(&[a, b])?;
         meet(a, b).map_or_else(|| fail!(DATATYPE_MISMATCH, "{construct} types {a} and {b} cannot be matched"), Ok)
     })
 }

@@ -3,7 +3,7 @@
 use model::version::{self, NEWEST};
 use model::{Result, SqlError, SqlState, Type, Value};
 
-use super::coercion::required;
+use super::coercion::{check_one_shape, required};
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
 use crate::functions::{ANY, Meaning, Overload, family, is_known_but_absent, overloads, overloads_at};
 use crate::type_properties::{Category, classify};
@@ -21,7 +21,7 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         ("nullif", [a, b]) if (a.ty(), b.ty()) == (Type::Timestamp, Type::TimestampTz) => {
             return call("(nullif_instant)", args);
         }
-        ("to_json", [arg]) if arg.ty() == Type::Unknown => {
+        ("to_json" | "to_jsonb", [arg]) if arg.ty() == Type::Unknown => {
             return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
         ("round" | "trunc", [_, ..]) => without_hidden_places(args)?,
@@ -47,6 +47,14 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
 }
 
+/// For one of the binder's own functions, whose result is of whichever type it is asked for.
+pub fn call_as(name: &str, args: Vec<Expr>, ty: Type) -> Result<Expr> {
+    match call(name, args)? {
+        Expr::Call { name, args, .. } => Ok(Expr::Call { name, args, ty }),
+        other => Ok(other),
+    }
+}
+
 /// For `round(x::numeric, 2)`. A float may need more places than a numeric has, but only if it is so small that the
 /// result is zero anyway.
 fn without_hidden_places(mut args: Vec<Expr>) -> Result<Vec<Expr>> {
@@ -62,7 +70,7 @@ fn without_hidden_places(mut args: Vec<Expr>) -> Result<Vec<Expr>> {
 }
 
 fn is_text_with_other(text: Type, other: Type) -> bool {
-    (text.is_string() || text == Type::Unknown) && (text, other) != (Type::Unknown, Type::Bytea)
+    (text.is_string() || text == Type::Unknown) && !matches!((text, other), (Type::Unknown, Type::Bytea | Type::Jsonb))
 }
 
 /// The arguments are compared in one type, but the result keeps the scale or width of the first.
@@ -73,7 +81,7 @@ fn null_if(args: Vec<Expr>) -> Result<Expr> {
     // Comparing may hide scales or padding, which the result must still show.
     let args = match (first, second) {
         _ if [first, second].iter().any(|ty| ty.element().is_some()) => unify("NULLIF", args)?,
-        (Type::Numeric, _) => unify("NULLIF", args)?,
+        (Type::Numeric | Type::Jsonb | Type::Record(_), _) | (_, Type::Jsonb) => unify("NULLIF", args)?,
         (Type::Char(None), Type::Char(_) | Type::Varchar(_) | Type::Unknown)
         | (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
             args.into_iter().map(|arg| coerce(arg, Type::Char(None), Coercion::Implicit)).collect::<Result<_>>()?
@@ -148,12 +156,21 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     });
 
     // An unknown is taken for a string if it may be; or else for the preferred type of the one category on offer.
-    for position in (0..types.len()).filter(|&position| types[position] == Type::Unknown) {
+    // If one unknown is offered neither, none is taken for anything.
+    let guess = |position: usize| {
         let offered: Vec<Type> = candidates.iter().map(|overload| overload.parameter(position)).collect();
         let is_one_category = offered.iter().all(|&ty| classify(ty).0 == classify(offered[0]).0);
         let wanted =
             offered.iter().find(|&&ty| classify(ty).0 == Category::String || is_one_category && is_preferred(ty));
-        candidates.retain(|overload| wanted.is_none_or(|&wanted| overload.parameter(position) == wanted));
+        (is_one_category || wanted.is_some()).then_some((position, wanted.copied()))
+    };
+    let guesses: Option<Vec<_>> =
+        (0..types.len()).filter(|&position| types[position] == Type::Unknown).map(guess).collect();
+    for (position, wanted) in guesses.unwrap_or_default() {
+        let is_wanted = |overload: &&Overload| wanted.is_none_or(|wanted| overload.parameter(position) == wanted);
+        if candidates.iter().any(is_wanted) {
+            candidates.retain(is_wanted);
+        }
     }
     if candidates.len() > 1 && !known.is_empty() && known.iter().all(|&ty| ty == known[0]) {
         let alike = candidates.iter().filter(|overload| all(overload, &|_, parameter| converts(known[0], parameter)));
@@ -190,11 +207,17 @@ pub(super) fn no_such_function(name: &str, types: &[Type]) -> SqlError {
     if is_operator(name) {
         return no_such_operator(name, types);
     }
+    if let Err(refusal) = check_one_shape(types) {
+        return refusal;
+    }
     SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {} does not exist", signature(name, types)))
         .hint("No function matches the given name and argument types. You might need to add explicit type casts.")
 }
 
 pub(super) fn no_such_operator(symbol: &str, types: &[Type]) -> SqlError {
+    if let Err(refusal) = check_one_shape(types) {
+        return refusal;
+    }
     SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {}", signature(symbol, types)))
         .hint("No operator matches the given name and argument types. You might need to add explicit type casts.")
 }

@@ -192,9 +192,17 @@ pub fn numbered_fields(record: &[u8], ty: Type) -> [(Cell<'_>, Type); 2] {
     fields.map(|(bytes, ty)| (array::cell(bytes, ty), ty))
 }
 
-pub fn write_numbered_text(record: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
-    for (before, (cell, ty)) in [b'(', b','].into_iter().zip(numbered_fields(record, ty)) {
-        out.push(before);
+fn fields_of(record: &[u8], ty: Type) -> Vec<(Cell<'_>, Type)> {
+    match ty {
+        Type::Numbered(_) => numbered_fields(record, ty).into(),
+        _ => crate::record::fields(record).map(|field| (field.cell(), field.ty)).collect(),
+    }
+}
+
+pub fn write_record_text(record: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+    out.push(b'(');
+    for (position, (cell, ty)) in fields_of(record, ty).into_iter().enumerate() {
+        out.extend((position > 0).then_some(b','));
         match text::to_string(&cell, ty, zone).as_bytes() {
             item if cell != Cell::Null && needs_quotes(item, b"()") => write_quoted(item, |byte| byte, out),
             item => out.extend_from_slice(item),
@@ -203,8 +211,8 @@ pub fn write_numbered_text(record: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u
     out.push(b')');
 }
 
-pub fn write_numbered_binary(record: &[u8], ty: Type, out: &mut Vec<u8>) {
-    let fields = numbered_fields(record, ty);
+pub fn write_record_binary(record: &[u8], ty: Type, out: &mut Vec<u8>) {
+    let fields = fields_of(record, ty);
     out.extend((fields.len() as u32).to_be_bytes());
     for (cell, ty) in fields {
         out.extend(ty.oid().to_be_bytes());

@@ -12,6 +12,8 @@ use crate::vector::cell::Cell;
 
 const DAYS_TO_2000: i64 = days_from_civil(2000, 1, 1);
 const NEGATIVE: u16 = 0x4000;
+/// A `jsonb` is this byte and then its text.
+const JSONB_VERSION: u8 = 1;
 
 pub fn malformed(ty: Type) -> SqlError {
     SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, format!("incorrect binary data format for type {ty}"))
@@ -31,6 +33,10 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         | Type::Name
         | Type::InternalChar
         | Type::Json => fit_text(ValueReader::check_encoding(bytes)?.into(), ty, false)?.into(),
+        Type::Jsonb => match bytes.strip_prefix(&[JSONB_VERSION]) {
+            Some(text) => fit_text(ValueReader::check_encoding(text)?.into(), ty, false)?.into(),
+            None => return Err(malformed(ty)),
+        },
         Type::Void => "".into(),
         Type::AclItem | Type::NodeTree | Type::AnyArray => {
             return Err(SqlError::unsupported(format_args!("binary input of type {ty}")));
@@ -38,7 +44,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         Type::Oid | Type::Xid => u32::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Reg(_) => reg::nameless(u32::from_be_bytes(exactly(bytes, ty)?)).into(),
         Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => array::read_binary(bytes, ty)?,
-        Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
+        Type::Numbered(_) | Type::Record(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => (exactly(bytes, ty)? != [0]).into(),
         Type::Int2 => Cell::Int(i16::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
@@ -88,6 +94,7 @@ fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
 pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     match (cell, ty) {
         (Cell::Text(text), Type::InternalChar) => out.push(text.bytes().next().unwrap_or(0)),
+        (Cell::Text(text), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
         (Cell::Null | Cell::Text(_), _) => text::write(cell, ty, &Zone::Utc, out),
         (&Cell::Bool(value), _) => out.push(value.into()),
         (&Cell::Int(value), Type::Int2) => out.extend((value as i16).to_be_bytes()),
@@ -110,7 +117,7 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
             out.extend(interval.months.to_be_bytes());
         }
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend(reg::parts(bytes).0.to_be_bytes()),
-        (Cell::Bytes(bytes), Type::Numbered(_)) => array::write_numbered_binary(bytes, ty, out),
+        (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_binary(bytes, ty, out),
         (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_binary(bytes, ty, out),
         (Cell::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }

@@ -11,10 +11,10 @@ use std::borrow::Cow;
 use arrow::array::ArrayRef;
 use model::{Layout, Result, SqlError, Type};
 
-use crate::Context;
 use crate::context::Clock;
 use crate::padding::prefix;
 use crate::vector::cell::{Builder, View};
+use crate::{Context, json};
 
 pub const MAX_NAME_BYTES: usize = 63;
 
@@ -36,11 +36,12 @@ impl ValueWriter {
         if Layout::of(array) != ty.layout() {
             return Err(SqlError::internal(format!("a column of {ty:?} is held as {}", array.data_type())));
         }
-        let clock = if ty.element().unwrap_or(ty) == Type::TimestampTz || matches!(ty, Type::Numbered(_)) {
-            Clock::new(context)?
-        } else {
-            Clock::default()
-        };
+        let clock =
+            if ty.element().unwrap_or(ty) == Type::TimestampTz || matches!(ty, Type::Numbered(_)) || ty.has_records() {
+                Clock::new(context)?
+            } else {
+                Clock::default()
+            };
         Ok(Self { values: View::new(array, ty, false), format, clock })
     }
 
@@ -124,7 +125,8 @@ pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<s
             return internal_char(byte).map(Cow::Owned);
         }
         Type::Void => "",
-        Type::Json => check_json(&text)?,
+        Type::Json => return json::check(&text).map(|()| text),
+        Type::Jsonb => return json::check(&text).and_then(|()| json::normal::to_string(&text)).map(Cow::Owned),
         _ => &text,
     };
     if let Type::Varchar(Some(limit)) | Type::Char(Some(limit)) = ty
@@ -146,12 +148,5 @@ pub(crate) fn internal_char(byte: u8) -> Result<String> {
         0 => Ok(String::new()),
         1..128 => Ok(char::from(byte).to_string()),
         _ => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
-    }
-}
-
-fn check_json(text: &str) -> Result<&str> {
-    match serde_json::from_str::<serde::de::IgnoredAny>(text) {
-        Ok(_) => Ok(text),
-        Err(_) => fail!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json"),
     }
 }

@@ -18,7 +18,9 @@ use crate::vector::cell::{Cell, check_size};
 pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => fit_text(text.into(), ty, false)?.into(),
-        Type::Name | Type::InternalChar | Type::Json | Type::Void => fit_text(text.into(), ty, false)?.into(),
+        Type::Name | Type::InternalChar | Type::Json | Type::Jsonb | Type::Void => {
+            fit_text(text.into(), ty, false)?.into()
+        }
         Type::AclItem | Type::NodeTree | Type::AnyArray => fit_text(text.into(), ty, false)?.into(),
         Type::Xid | Type::Xid8 => read_xid(text, ty)?.into(),
         Type::Oid => read_oid(text)?.into(),
@@ -29,7 +31,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => {
             array::read_text(text, ty, clock)?
         }
-        Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
+        Type::Numbered(_) | Type::Record(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => read_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),
         Type::Float4 | Type::Float8 => read_float(text, ty)?.into(),
@@ -181,7 +183,7 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
             out.extend_from_slice(&spelled);
         }
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend_from_slice(reg::parts(bytes).1),
-        (Cell::Bytes(bytes), Type::Numbered(_)) => array::write_numbered_text(bytes, ty, zone, out),
+        (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_text(bytes, ty, zone, out),
         (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_text(bytes, ty, zone, out),
         (Cell::Bytes(bytes), _) => {
             out.extend_from_slice(b"\\x");

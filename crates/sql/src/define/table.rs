@@ -93,6 +93,7 @@ impl Binder<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
+        fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
         let column = |field: &Field| {
             let (ty, second_digits) = self.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
@@ -180,7 +181,13 @@ impl Binder<'_> {
         // A `regclass` holds its name, which a table would go on showing after a rename. So does an `aclitem`.
         let is_transient = matches!(
             ty.element().unwrap_or(ty),
-            Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
+            Type::Reg(_)
+                | Type::Void
+                | Type::Numbered(_)
+                | Type::Record(_)
+                | Type::AclItem
+                | Type::NodeTree
+                | Type::AnyArray
         );
         crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))?;
         check_column_name(name)?;

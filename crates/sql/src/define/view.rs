@@ -23,6 +23,7 @@ impl Binder<'_> {
         }
         fields.iter_mut().zip(column_names).for_each(|(field, name)| field.name.clone_from(name));
         check_distinct_columns(fields.iter().map(|field| &field.name))?;
+        refuse(fields.iter().any(|field| field.column.ty.has_records()), "a view's column that holds rows")?;
 
         let column = |(number, field): (u16, &Field)| {
             let (number, name, (ty, second_digits)) =

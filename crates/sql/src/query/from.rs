@@ -7,8 +7,9 @@ use model::Result;
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
-use crate::set_functions::{Set, column_names, returns_set};
+use crate::refusal::refuse;
+use crate::scope::{Clause, Field, Source, WholeRow, check_distinct_names, unqualified_fields};
+use crate::set_functions::{column_names, has_defined_columns, returns_set};
 use crate::syntax::ast;
 
 pub(super) struct FromItem {
@@ -48,14 +49,15 @@ impl Binder<'_> {
         self.join(left, right, join.preserved, &join.constraint)
     }
 
-    fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
+    pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let alias = item.alias.as_ref();
         let start = self.recorded_so_far();
         let (mut plan, source) = match &item.source {
             ast::FromSource::Named { name, .. } => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
-            ast::FromSource::Function { name, args, with_ordinality } => {
-                self.table_function(name, args, *with_ordinality, alias)?
+            ast::FromSource::Function { name, args, with_ordinality, definitions } => {
+                self.table_function(name, args, *with_ordinality, definitions, alias)?
             }
+            ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {
                 let rows =
                     if *lateral { self.query(query) } else { self.seeing(Vec::new(), |binder| binder.query(query)) }?;
@@ -67,7 +69,8 @@ impl Binder<'_> {
                 if alias.is_none() {
                     return Ok(joined);
                 }
-                (joined.plan, Source::anonymous(unqualified_fields(&joined.sources).cloned().collect()))
+                let fields = unqualified_fields(&joined.sources).cloned().collect();
+                (joined.plan, Source { row: WholeRow::Reshaped, ..Source::anonymous(fields) })
             }
         };
         self.record_source(start, item, &mut plan, &source)?;
@@ -88,16 +91,29 @@ impl Binder<'_> {
         name: &str,
         args: &[ast::Expr],
         with_ordinality: bool,
+        definitions: &[(String, ast::TypeName)],
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
-        let args = self.in_clause(Clause::From, |binder| binder.scalars(args))?;
+        if !definitions.is_empty() || has_defined_columns(name) {
+            return self.json_records(name, args, with_ordinality, definitions);
+        }
+        let args = self.in_clause(Clause::From, |binder| binder.arguments(name, args))?;
         let (plan, columns, ordinality) = if returns_set(name) {
-            let sets = self.sets(name, args)?;
-            let columns = sets.iter().map(Set::column).collect();
+            let (sets, values) = self.set_call(name, args)?;
             let (plan, ordinality) = self.plan_sets(Logical::unit(), sets, with_ordinality)?;
-            (plan, columns, ordinality)
+            let mut computed = Vec::new();
+            let mut as_column = |value: Expr| {
+                value.as_column().unwrap_or_else(|| {
+                    let column = self.column_for(name, &value);
+                    computed.push((column, value));
+                    column
+                })
+            };
+            let columns = values.into_iter().map(&mut as_column).collect();
+            (plan.extend(computed), columns, ordinality)
         } else {
             let value = self.scalar_function(name, args)?;
+            refuse(matches!(value.ty(), model::Type::Record(_)), "a function in FROM that gives a row")?;
             let has_effect = value.is_volatile();
             let (mut plan, mut columns) =
                 self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
@@ -109,6 +125,7 @@ impl Binder<'_> {
             let ordinality = columns.pop().filter(|_| with_ordinality);
             (plan, columns, ordinality)
         };
+        let row = if columns.len() == 1 && !with_ordinality { WholeRow::Scalar } else { WholeRow::Anonymous };
         let names = match alias {
             _ if let Some(names) = column_names(name) => names.to_vec(),
             Some(alias) if columns.len() == 1 => vec![alias.name.as_str()],
@@ -116,6 +133,6 @@ impl Binder<'_> {
         };
         let named = names.into_iter().zip(columns).chain(ordinality.map(|column| ("ordinality", column)));
         let fields = named.map(|(name, column)| Field { name: name.to_owned(), column }).collect();
-        Ok((plan, Source { name: vec![name.to_owned()], ..Source::anonymous(fields) }))
+        Ok((plan, Source { name: vec![name.to_owned()], row, ..Source::anonymous(fields) }))
     }
 }

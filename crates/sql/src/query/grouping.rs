@@ -38,6 +38,12 @@ pub(super) struct GroupBy {
     sets: Vec<Set>,
 }
 
+impl GroupBy {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.keys.iter().map(|key| &key.expr)
+    }
+}
+
 impl Default for GroupBy {
     fn default() -> Self {
         Self { keys: Vec::new(), sets: vec![Vec::new()] }
@@ -196,14 +202,17 @@ impl Binder<'_> {
 
     /// A key may have been bound in the select list, where more is allowed.
     fn check_key(&mut self, key: Key) -> Result<Key> {
-        let used = self.columns_needed_by(&key.expr);
+        let mut used = self.columns_needed_by(&key.expr);
+        for set in self.level().sets.iter_mut().rev() {
+            if used.contains(&set.column().id) {
+                used.extend(set.exprs_mut().into_iter().flat_map(|expr| expr.columns()));
+            }
+        }
         let level = self.level();
         if level.aggregates_any(&used) {
             Err(grouping_error("aggregate functions are not allowed in GROUP BY"))
         } else if level.windows.iter().flat_map(|window| &window.calls).any(|call| used.contains(&call.0.id)) {
             Err(SqlError::new(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY"))
-        } else if level.sets.iter().any(|set| used.contains(&set.column().id)) {
-            Err(SqlError::unsupported("grouping by a set-returning function"))
         } else {
             Ok(key)
         }

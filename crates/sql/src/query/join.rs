@@ -7,7 +7,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::from::FromItem;
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
+use crate::scope::{Clause, Field, Presence, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::syntax::ast::{JoinConstraint, Preserved};
 
 /// What a USING list gives.
@@ -37,6 +37,7 @@ impl Binder<'_> {
             JoinConstraint::Cross => Vec::new(),
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
+                count_outer_join(&mut sources, left.sources.len(), preserved);
                 return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
             }
             JoinConstraint::Using { columns, .. } => columns.clone(),
@@ -49,12 +50,17 @@ impl Binder<'_> {
         let Using { condition, equal, merged, computed, rest } =
             self.using(&names, &left.sources, &right.sources, preserved)?;
         self.record_using(constraint, &equal, &computed);
+        count_outer_join(&mut sources, left.sources.len(), preserved);
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());
             sources.iter_mut().for_each(|source| source.needs_qualifier = true);
             if let JoinConstraint::Using { alias: Some(alias), .. } = constraint {
-                let named =
-                    Source { name: vec![alias.clone()], needs_qualifier: true, ..Source::anonymous(merged.clone()) };
+                let named = Source {
+                    name: vec![alias.clone()],
+                    needs_qualifier: true,
+                    row: WholeRow::Reshaped,
+                    ..Source::anonymous(merged.clone())
+                };
                 check_distinct_names(&sources, std::slice::from_ref(&named))?;
                 sources.push(named);
             }
@@ -137,6 +143,14 @@ impl Binder<'_> {
     }
 }
 
+/// The first `left` sources are those of the join's left side.
+fn count_outer_join(sources: &mut [Source], left: usize, preserved: Preserved) {
+    for (position, source) in sources.iter_mut().enumerate() {
+        let other_side = if position < left { Preserved::Right } else { Preserved::Left };
+        source.outer_joins += usize::from(preserved == other_side || preserved == Preserved::Both);
+    }
+}
+
 fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {
     match unqualified_fields(sources).filter(|field| field.name == name).at_most_one() {
         Ok(Some(field)) => Ok(field.column),
@@ -147,6 +161,34 @@ fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {
         Err(_) => {
             let message = format!("common column name \"{name}\" appears more than once in {side} table");
             Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message))
+        }
+    }
+}
+
+impl Presence {
+    /// Makes the marker beneath the lowest of the outer joins that may put NULLs in the place of its FROM item.
+    pub(super) fn add_to(&self, plan: &mut Logical) -> Result<()> {
+        self.add_beneath(plan, self.outer_joins)
+    }
+
+    fn add_beneath(&self, plan: &mut Logical, outer_joins: usize) -> Result<()> {
+        match plan {
+            _ if outer_joins == 0 => {
+                *plan = std::mem::replace(plan, Logical::unit()).extend(vec![(self.marker, Expr::TRUE)]);
+                Ok(())
+            }
+            Logical::Join { kind, left, .. } if left.outputs().contains(&self.anchor) => {
+                self.add_beneath(left, outer_joins - usize::from(*kind == JoinKind::Full))
+            }
+            Logical::Join { kind, right, .. } => {
+                self.add_beneath(right, outer_joins - usize::from(matches!(kind, JoinKind::Left | JoinKind::Full)))
+            }
+            Logical::Filter { input, .. } => self.add_beneath(input, outer_joins),
+            Logical::Project { input, exprs } => {
+                exprs.push((self.marker, self.marker.into()));
+                self.add_beneath(input, outer_joins)
+            }
+            _ => Err(SqlError::internal("a FROM item is under fewer outer joins than were counted")),
         }
     }
 }

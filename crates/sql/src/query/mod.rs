@@ -7,7 +7,9 @@ mod cte;
 mod from;
 mod grouping;
 mod join;
+mod json_sets;
 mod ordering;
+mod sample;
 mod select;
 mod set_operation;
 mod sets;
@@ -21,7 +23,7 @@ use plan::logical::{Logical, Query};
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::refusal::refuse;
-use crate::scalar::{resolve_unknown, unify_in_place};
+use crate::scalar::{is_expansion, resolve_unknown, unify_in_place};
 use crate::scope::{Clause, Field, Level, Source, columns_of};
 use crate::syntax::{ast, syntax_error};
 
@@ -91,6 +93,7 @@ impl Binder<'_> {
         if rows.iter().any(|row| row.len() != rows[0].len()) {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
+        refuse(rows.iter().flatten().any(is_expansion), "expanding a row with .* in VALUES")?;
         self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
             let mut row = |row: &[ast::Expr]| row.iter().enumerate().map(|(n, value)| bind(binder, n, value)).collect();
             rows.iter().map(|values| row(values)).collect()

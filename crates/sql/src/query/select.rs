@@ -10,6 +10,7 @@ use plan::logical::Logical;
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level, unqualified_fields};
 use crate::set_functions::Set;
 use crate::syntax::{ast, syntax_error};
@@ -35,12 +36,17 @@ impl Binder<'_> {
             }
             binder.record_used_windows(select);
 
-            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
+            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, presences, .. } =
                 std::mem::take(binder.level());
             binder.level().sources = sources;
+            presences.iter().try_for_each(|presence| presence.add_to(&mut plan))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
+                let group_by = group_by.unwrap_or_default();
+                // As in PostgreSQL, a set that rows are grouped by is expanded before they are.
+                let in_keys = binder.take_sets_of(group_by.exprs(), &mut sets);
+                plan = binder.plan_nested_sets(plan, in_keys)?;
                 let grouped;
-                (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), aggregates, groupings)?;
+                (plan, grouped) = binder.group(plan, group_by, aggregates, groupings)?;
                 let later = (targets.exprs.iter_mut().chain(&mut having))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut));
@@ -56,7 +62,7 @@ impl Binder<'_> {
             }
             if !sets.is_empty() {
                 plan = binder.distinct_on_before_sets(plan, &mut targets, &sets)?;
-                (plan, _) = binder.plan_sets(plan, sets, false)?;
+                plan = binder.plan_nested_sets(plan, sets)?;
             }
             binder.deliver(plan, targets, ordering)
         })
@@ -84,6 +90,8 @@ impl Binder<'_> {
         for ast::Output { expr: item, alias } in items {
             if let ast::Expr::Star(qualifier) = item {
                 outputs.extend(self.wildcard(item, qualifier)?);
+            } else if is_expansion(item) {
+                outputs.extend(self.expansion(item)?);
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));

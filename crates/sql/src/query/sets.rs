@@ -3,6 +3,8 @@
 //! Each is a series or the elements of an array, or is made of those. Several together advance in step until the
 //! longest has ended. That is one series of places, 1, 2, 3 and so on, from which each set's value follows.
 
+use std::collections::BTreeSet;
+
 use expr::{Coercion, Column, CompareOp, Expr};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
@@ -13,11 +15,28 @@ use crate::keywords::keyword_columns;
 use crate::refusal::refuse;
 use crate::scalar::{coerce_or, no_such_function};
 use crate::scope::Clause;
-use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start};
+use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start, json_function};
 
 impl Binder<'_> {
-    /// The sets that a call stands for, which are the columns that it has in FROM.
-    pub fn sets(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Vec<Set>> {
+    /// The sets that a call stands for, and the columns that it has in FROM, which are made of their values.
+    pub fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<(Vec<Set>, Vec<Expr>)> {
+        self.letter_cases.check_pattern(name, &args)?;
+        let sets = if json_function(name).is_some() { self.json_sets(name, args)? } else { self.sets(name, args)? };
+        let mut values: Vec<Expr> = sets.iter().map(|set| set.column().into()).collect();
+        if name == "regexp_matches" {
+            values = vec![expr::call("(as_text_array)", values)?];
+        }
+        Ok((sets, values))
+    }
+
+    /// The elements of the array that one of the binder's own functions makes for the function `name`.
+    pub fn elements_from(&mut self, function: &str, name: &str, args: Vec<Expr>) -> Result<Set> {
+        let missing = no_such_function(name, &args);
+        let array = expr::call(&format!("({function})"), args);
+        Ok(self.elements(array.map_err(|error| if error.state == missing.state { missing } else { error })?)?.1)
+    }
+
+    fn sets(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Vec<Set>> {
         let is_array = |arg: &Expr| arg.ty().element().is_some();
         let one = || expr::number_literal("1");
         match (name, args.as_slice()) {
@@ -48,6 +67,7 @@ impl Binder<'_> {
             ("string_to_table" | "regexp_split_to_table", _) => {
                 Ok(vec![self.elements(expr::call(&name.replace("table", "array"), args)?)?.1])
             }
+            ("regexp_matches", _) => Ok(vec![self.elements_from(name, name, args)?]),
             (EXPAND_ARRAY, [array]) if is_array(array) => {
                 let array = self.evaluated_once(args.remove(0));
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
@@ -104,29 +124,59 @@ impl Binder<'_> {
         if name == "unnest" && args.len() > 1 {
             return Err(no_such_function(name, &args));
         }
-        refuse(name != EXPAND_ARRAY && column_names(name).is_some(), &format!("{name} outside FROM"))?;
-        let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
-        let sets = self.sets(name, args)?;
+        let (sets, mut values) = self.set_call(name, args)?;
         let level = self.level();
-        if level.clause != Clause::Select {
+        if !matches!(level.clause, Clause::Select | Clause::GroupBy) {
             let message = format!("set-returning functions are not allowed in {}", level.clause.name());
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
-        let is_nested = level.sets.iter().any(|set| used.contains(&set.column().id));
-        refuse(is_nested, "a set-returning function in the arguments of another")?;
-        let mut note = |mut set: Set| {
-            let existing =
-                level.sets.iter_mut().find_map(|other| (other.exprs_mut() == set.exprs_mut()).then(|| other.column()));
-            let column = existing.unwrap_or(set.column());
-            level.sets.extend(existing.is_none().then_some(set));
-            Expr::Column(column)
-        };
-        let mut values: Vec<_> = sets.into_iter().map(&mut note).collect();
-        let value = values.remove(0);
-        match values.pop() {
-            Some(place) => expr::call("(numbered)", vec![expr::call("array", vec![value])?, place]),
-            None => Ok(value),
+        for mut set in sets {
+            let own = Some(set.column());
+            match level.sets.iter_mut().find_map(|other| (other.exprs_mut() == set.exprs_mut()).then(|| other.column()))
+            {
+                Some(existing) => {
+                    values.iter_mut().for_each(|value| {
+                        value.replace(&mut |part| (part.as_column() == own).then_some(existing.into()))
+                    });
+                }
+                None => level.sets.push(set),
+            }
         }
+        match (name, column_names(name)) {
+            (EXPAND_ARRAY, _) => {
+                let place = values.remove(1);
+                expr::call("(numbered)", vec![expr::call("array", values)?, place])
+            }
+            (_, Some(names @ [_, _, ..])) => {
+                self.record_of(names.iter().map(|name| name.to_string()).zip(values).collect(), true)
+            }
+            _ => Ok(values.remove(0)),
+        }
+    }
+
+    /// Takes out the sets that these expressions need, with those that their arguments need in turn.
+    pub(super) fn take_sets_of<'e>(&self, exprs: impl Iterator<Item = &'e Expr>, sets: &mut Vec<Set>) -> Vec<Set> {
+        let mut needed: BTreeSet<_> = exprs.flat_map(|expr| self.columns_needed_by(expr)).collect();
+        for set in sets.iter_mut().rev() {
+            if needed.contains(&set.column().id) {
+                needed.extend(set.exprs_mut().into_iter().flat_map(|expr| self.columns_needed_by(expr)));
+            }
+        }
+        sets.extract_if(.., |set| needed.contains(&set.column().id)).collect()
+    }
+
+    /// Expands a select list's sets, innermost first. Those that are nested equally deep advance in step.
+    pub(super) fn plan_nested_sets(&mut self, mut plan: Logical, mut sets: Vec<Set>) -> Result<Logical> {
+        while !sets.is_empty() {
+            let pending: BTreeSet<_> = sets.iter().map(|set| set.column().id).collect();
+            let is_ready = |set: &mut Set| {
+                set.exprs_mut().into_iter().all(|expr| self.columns_needed_by(expr).is_disjoint(&pending))
+            };
+            let ready = sets.extract_if(.., is_ready).collect();
+            self.count_join()?;
+            (plan, _) = self.plan_sets(plan, ready, false)?;
+        }
+        Ok(plan)
     }
 
     /// A set is expanded for every row, so it cannot be one branch of a choice.

@@ -6,19 +6,20 @@
 use std::ops::Range;
 
 use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 
 use super::array::array_agg;
 use super::function::{no_such_function, wrong_use};
 use super::window::Over;
-use super::{check_comparable, coerce_or, resolve_unknown, statistics};
+use super::{check_comparable, coerce_or, json, resolve_unknown, statistics};
 use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
 
-const PLAIN: [&str; 12] = [
+const PLAIN: [&str; 13] = [
     "count",
     "sum",
     "avg",
@@ -31,15 +32,15 @@ const PLAIN: [&str; 12] = [
     "bit_or",
     "string_agg",
     "array_agg",
+    "median",
 ];
 const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
-const MISSING: [&str; 7] =
-    ["json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
+const MISSING: [&str; 3] = ["xmlagg", "bit_xor", "range_agg"];
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 const MAX_FRACTIONS: usize = 1001;
 
 pub(super) fn is_aggregate(name: &str) -> bool {
-    [&PLAIN[..], &ORDERED_SET, &MISSING, &statistics::OF_ONE, &statistics::OF_TWO]
+    [&PLAIN[..], &ORDERED_SET, &MISSING, &json::AGGREGATES, &statistics::OF_ONE, &statistics::OF_TWO]
         .iter()
         .any(|names| names.contains(&name))
 }
@@ -61,7 +62,7 @@ enum Place {
 }
 
 impl Request<'_, '_> {
-    fn add(&mut self, function: AggregateFunction, args: Vec<Expr>, order_by: Vec<SortKey>, ty: Type) -> Expr {
+    pub fn add(&mut self, function: AggregateFunction, args: Vec<Expr>, order_by: Vec<SortKey>, ty: Type) -> Expr {
         let aggregate =
             Aggregate { function, args, distinct: self.distinct, filter: self.filter.clone(), order_by, ty };
         let name = format!("{function:?}").to_lowercase();
@@ -107,6 +108,7 @@ impl Request<'_, '_> {
         let is_summable = |ty: Type| ty.is_exact_number() || matches!(ty, Type::Float4 | Type::Float8 | Type::Interval);
         let (function, arg) = match (name, args.as_slice()) {
             ("count", []) => return Ok(self.count(Vec::new())),
+            ("count", [arg]) if !self.distinct => return Ok(self.count(vec![resolve_unknown(arg.clone())?])),
             ("count", [arg]) => return Ok(self.count(vec![expr::key_of(resolve_unknown(arg.clone())?)])),
             ("sum" | "avg", [arg]) if arg.ty() == Type::Unknown => {
                 return Err(SqlError::new(
@@ -130,7 +132,14 @@ impl Request<'_, '_> {
                 let Aggregate { function, args, order_by, ty, .. } = array_agg(value, self.distinct, order_by)?;
                 return Ok(self.add(function, args, order_by, ty));
             }
-            ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea | Type::Json) => {
+            ("median", [arg]) => return self.median(arg.clone(), missing),
+            _ if json::AGGREGATES.contains(&name) => return self.json_aggregate(name, args, order_by),
+            ("min" | "max", [arg])
+                if !matches!(
+                    arg.ty(),
+                    Type::Bool | Type::Uuid | Type::Bytea | Type::Json | Type::Jsonb | Type::Record(_)
+                ) =>
+            {
                 let arg = if matches!(arg.ty(), Type::Unknown | Type::Varchar(_)) {
                     to(arg, Type::Text)?
                 } else {
@@ -169,6 +178,26 @@ impl Request<'_, '_> {
         }
         // With no rows the sum is NULL, and so is the quotient.
         expr::call(if sum.ty().is_exact_number() { expr::MEAN } else { "/" }, vec![sum, count])
+    }
+
+    /// Greenplum's `percentile_cont(0.5)`, which takes timestamps too. Those go by their distance from one instant.
+    fn median(&mut self, value: Expr, missing: SqlError) -> Result<Expr> {
+        refuse(self.distinct || matches!(self.place, Place::Window(_)), "median with DISTINCT or OVER")?;
+        let in_utc = |moment| expr::call("timezone", vec![super::literal::quoted("UTC"), moment]);
+        let epoch = Expr::Literal(Value::Int(0), Type::Timestamp);
+        match value.ty() {
+            Type::TimestampTz => in_utc(self.median(in_utc(value)?, missing)?),
+            Type::Date => self.median(expr::coerce(value, Type::TimestampTz, Coercion::Implicit)?, missing),
+            Type::Timestamp => {
+                let distance = self.median(expr::call("-", vec![value, epoch.clone()])?, missing)?;
+                expr::call("+", vec![epoch, distance])
+            }
+            ty if ty == Type::Interval || is_number(&value) => {
+                let key = SortKey { expr: value, descending: false, nulls_first: false };
+                self.ordered_set("percentile_cont", vec![Expr::Literal(Value::Float(0.5), Type::Float8)], key)
+            }
+            _ => Err(missing),
+        }
     }
 
     fn ordered_set(&mut self, name: &str, mut args: Vec<Expr>, mut key: SortKey) -> Result<Expr> {
@@ -283,11 +312,12 @@ impl Binder<'_> {
         }
     }
 
-    /// A row is not a value, but `count(DISTINCT (a, b))` needs only one that tells rows apart: their text, quoted.
+    /// Release 0.1 has no records, so until the cluster version allows them `count(DISTINCT (a, b))` counts the rows' text.
     fn aggregate_arguments(&mut self, call: &Call) -> Result<Vec<Expr>> {
         let fields = match call.args.as_slice() {
             [only]
                 if call.name == "count"
+                    && !version::allows(FormatVersion::V2)
                     && let Some(fields) = super::comparison::row_fields(only) =>
             {
                 self.scalars(fields)?

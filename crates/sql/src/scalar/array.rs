@@ -66,7 +66,9 @@ impl Binder<'_> {
         while let Some(step) = path.split_off_first() {
             let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
             value = match step {
-                ast::Access::Field(name) => field(value, name)?,
+                ast::Access::Field(name) => self.field_of(value, name)?,
+                ast::Access::AllFields => return Err(SqlError::unsupported("expanding a row with .* in this place")),
+                _ if value.ty() == Type::Jsonb => self.json_subscript(value, step)?,
                 _ if has_more && value.ty().element().is_some() => {
                     return Err(SqlError::unsupported("an array of more than one dimension"));
                 }
@@ -114,6 +116,7 @@ impl Binder<'_> {
             ty if ty.element().is_some() => array,
             _ => return Err(wrong_use("op ANY/ALL (array) requires array on right side".to_owned())),
         };
+        refuse(op.is_none() && !self.letter_cases.is_plain(&array), "ANY or ALL over an array with a collation")?;
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });
         let constant = if array.is_volatile() { None } else { self.constant(&array).ok().flatten() };
         let items = match (&array, constant) {
@@ -172,17 +175,4 @@ fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
         elements.filter_map(|element| if element.is_null() { null.replace(element).and(None) } else { Some(element) });
     let ends = known.minmax_by(|a, b| a.compare(b).unwrap_or(Ordering::Equal)).into_option();
     ends.into_iter().flat_map(<[Value; 2]>::from).chain(null).collect()
-}
-
-fn field(record: Expr, name: &str) -> Result<Expr> {
-    match (record.ty(), name) {
-        (Type::Numbered(_), "x" | "n") => expr::call(&format!("({name})"), vec![record]),
-        (Type::Numbered(_), _) => {
-            let message = format!("could not identify column \"{name}\" in record data type");
-            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
-        }
-        (ty, _) => {
-            Err(wrong_use(format!("column notation .{name} applied to type {ty}, which is not a composite type")))
-        }
-    }
 }

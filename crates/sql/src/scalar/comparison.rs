@@ -1,6 +1,7 @@
 //! Comparisons of values and of rows: the operators, BETWEEN, IN, ANY and ALL.
 //!
-//! A row is never a value here. It is a list of expressions, and a comparison of two is spelled out field by field.
+//! Two rows that are both written out are compared field by field, so a NULL may leave the answer unknown. Any other row is a
+//! [record](super::record), in which NULL equals NULL.
 
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
@@ -39,15 +40,18 @@ impl Binder<'_> {
     /// A row's fields, a subquery's columns, or else one value.
     pub fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
         match expr {
-            ast::Expr::Row(fields) => self.scalars(fields),
+            ast::Expr::Row(fields) => self.row_items(fields),
             ast::Expr::Subquery(query) => self.subquery_row(query),
             _ => Ok(vec![self.scalar(expr)?]),
         }
     }
 
     pub(super) fn comparison(&mut self, op: CompareOp, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
-        if row_fields(left).is_none() {
-            return expr::compare(op, self.scalar(left)?, self.scalar(right)?);
+        if row_fields(left).is_none() || !matches!(right, ast::Expr::Row(_) | ast::Expr::Subquery(_)) {
+            let left = self.scalar(left)?;
+            let right = self.scalar(right)?;
+            let right = self.in_shape_of(&left, right);
+            return expr::compare(op, left, right);
         }
         let left = self.row(left)?;
         let right = self.row(right)?;
@@ -57,8 +61,12 @@ impl Binder<'_> {
     fn compare_rows(&mut self, op: CompareOp, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         crate::refusal::refuse(left.is_empty() && right.is_empty(), "comparing rows without fields")?;
         if left.len() != right.len() {
-            let is_untyped = |side: &[Expr]| matches!(side, [only] if only.ty() == Type::Unknown);
-            crate::refusal::refuse(is_untyped(&left) || is_untyped(&right), "comparing a row with an untyped value")?;
+            let is_untyped =
+                |side: &[Expr]| matches!(side, [only] if matches!(only.ty(), Type::Unknown | Type::Record(_)));
+            crate::refusal::refuse(
+                is_untyped(&left) || is_untyped(&right),
+                "comparing a row with an untyped value or a record here",
+            )?;
             return Err(syntax_error("unequal number of entries in row expressions"));
         }
         let mut pairs = left.into_iter().zip(right);
@@ -86,7 +94,16 @@ impl Binder<'_> {
     pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
         let fields = match operand {
             ast::Expr::Star(name) => self.whole_row(operand, name)?,
-            _ => self.scalars(row_fields(operand).unwrap_or(std::slice::from_ref(operand)))?,
+            ast::Expr::Row(fields) => self.row_items(fields)?,
+            _ => match self.scalar(operand)? {
+                record if matches!(record.ty(), Type::Record(_)) => {
+                    return expr::call(
+                        "(all_fields_null)",
+                        vec![record, if negated { Expr::FALSE } else { Expr::TRUE }],
+                    );
+                }
+                value => vec![value],
+            },
         };
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
         Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
@@ -180,7 +197,10 @@ impl Binder<'_> {
     }
 
     fn quantified_subquery(&mut self, value: &ast::Expr, symbol: &str, query: &ast::Query, all: bool) -> Result<Expr> {
-        let value = self.scalars(row_fields(value).unwrap_or(std::slice::from_ref(value)))?;
+        let value = match row_fields(value) {
+            Some(fields) => self.row_items(fields)?,
+            None => vec![self.scalar(value)?],
+        };
         let value: Vec<_> = value.into_iter().map(|field| self.evaluated_once(field)).collect();
         let (plan, columns) = self.subquery(query)?;
         if columns.len() != value.len() {
@@ -211,7 +231,7 @@ impl Binder<'_> {
     pub(super) fn apply(&mut self, symbol: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         match compare_op(symbol) {
             Some(op) => self.compare_rows(op, left, right),
-            None => expr::call(symbol, [left, right].concat()),
+            None => self.letter_cases.call(symbol, [left, right].concat()),
         }
     }
 

@@ -1,13 +1,15 @@
 //! Calls: which kind of function a name is, and the functions that SQL gives syntax of their own.
 
-use expr::{Coercion, Expr};
+use expr::{Coercion, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
+use super::json::path_operator;
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
-use crate::set_functions::returns_set;
+use crate::refusal::refuse;
+use crate::set_functions::{has_defined_columns, returns_set};
 use crate::syntax::ast::{self, Call};
 use crate::type_name;
 
@@ -54,6 +56,11 @@ impl Binder<'_> {
         }
         match (name, call.args.as_slice()) {
             ("overlaps", [start1, end1, start2, end2]) => self.overlaps([start1, end1], [start2, end2]),
+            ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases),
+            _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
+            (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
+                self.path_of_array(name, operator, json, path)
+            }
             _ if returns_set(name) => {
                 let args = self.scalars(&call.args)?;
                 self.set_in_select_list(name, args)
@@ -65,10 +72,59 @@ impl Binder<'_> {
                 round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
             _ => {
-                let args = self.scalars(&call.args)?;
+                let args = self.arguments(name, &call.args)?;
                 self.scalar_function(name, args)
             }
         }
+    }
+
+    /// Of a function that takes any number of them, `VARIADIC ARRAY[a, b]` is `a, b` in their common type.
+    pub fn arguments(&mut self, name: &str, args: &[ast::Expr]) -> Result<Vec<Expr>> {
+        const VARIADIC: [&str; 9] = [
+            "concat",
+            "concat_ws",
+            "format",
+            "json_build_array",
+            "json_build_object",
+            "jsonb_build_array",
+            "jsonb_build_object",
+            "num_nonnulls",
+            "num_nulls",
+        ];
+        match args {
+            [first @ .., ast::Expr::Variadic(array)]
+                if VARIADIC.contains(&name)
+                    && let ast::Expr::Array(_) = **array =>
+            {
+                let first = self.scalars(first)?;
+                let Expr::Call { args: rest, .. } = self.scalar(array)? else {
+                    return Err(SqlError::internal("ARRAY is a call"));
+                };
+                refuse(
+                    first.len() != usize::from(matches!(name, "concat_ws" | "format")),
+                    "VARIADIC after such arguments",
+                )?;
+                Ok([first, rest].concat())
+            }
+            _ => self.scalars(args),
+        }
+    }
+
+    /// Greenplum's `decode(value, sought, result, ..., default)`, in which NULL finds NULL.
+    fn decode(&mut self, value: &ast::Expr, cases: &[ast::Expr]) -> Result<Expr> {
+        let value = self.scalar(value)?;
+        let value = self.evaluated_once(value);
+        let (pairs, default) = cases.as_chunks::<2>();
+        let mut conditions = Vec::new();
+        let mut results = vec![default.first().map_or(Ok(Expr::null(Type::Unknown)), |default| self.scalar(default))?];
+        for [sought, result] in pairs {
+            conditions.push(expr::compare(CompareOp::NotDistinct, self.copy_of(&value)?, self.scalar(sought)?)?);
+            results.push(self.scalar(result)?);
+        }
+        self.record_unused([&value]);
+        let mut results = unify("DECODE", results)?;
+        let otherwise = Box::new(results.remove(0));
+        self.without_sets("DECODE", Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
     }
 
     /// `make_interval(days => 3)`: the one function that is usually called with names.
@@ -97,6 +153,10 @@ impl Binder<'_> {
             ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
             ("pg_typeof", [arg]) => {
                 let ty = arg.ty();
+                refuse(
+                    self.shape_of(ty.element().unwrap_or(ty)).is_some_and(|shape| !shape.is_anonymous),
+                    "the type of a table's row",
+                )?;
                 return Ok(Expr::Literal(expr::reg_value(ty.oid(), &ty.to_string()), Type::Reg(Registry::Type)));
             }
             // Such functions are the binder's own, and trust their arguments.
@@ -116,7 +176,7 @@ impl Binder<'_> {
         }
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
-            [] => expr::call(name, args),
+            [] => self.letter_cases.call(name, args),
             overloads => expr::call_system_function(name, overloads, args),
         }
     }

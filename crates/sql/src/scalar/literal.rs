@@ -4,6 +4,7 @@ use expr::{Coercion, Expr};
 use model::{Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
+use crate::refusal::refuse;
 use crate::syntax::ast;
 use crate::type_name;
 
@@ -31,7 +32,15 @@ impl Binder<'_> {
             let interval = interval_with_fields(text, *fields)?;
             return self.round_interval(interval, precision.first().copied());
         }
-        let target = type_name::resolve(written)?;
+        if written.name == "record" && !written.is_array {
+            let row = self.scalar(operand)?;
+            refuse(!matches!(row.ty(), Type::Record(_)), &format!("a cast of {} to record", row.ty()))?;
+            return Ok(row);
+        }
+        let target = type_name::resolve(written).map_err(|error| match self.row_type(written) {
+            Some(_) => SqlError::unsupported("a cast to a table's row type"),
+            None => error,
+        })?;
         let input = match operand {
             ast::Expr::Array(_) if matches!(written.name.as_str(), "oidvector" | "int2vector") => {
                 return Err(SqlError::unsupported(format!("making an {} with ARRAY", written.name)));

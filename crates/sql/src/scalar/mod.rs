@@ -4,8 +4,10 @@ mod aggregate;
 mod array;
 mod comparison;
 mod function;
+mod json;
 mod literal;
 mod naming;
+mod record;
 mod statistics;
 mod subquery;
 mod window;
@@ -14,11 +16,12 @@ use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;
 pub(crate) use literal::{INTERVAL_FIELDS, round_time};
 use model::{Result, SqlError, SqlState, Type};
+pub(crate) use record::is_expansion;
 
 use crate::binder::Binder;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
-use crate::type_name::check_collatable;
+use crate::type_name::{check_collatable, knows_unicode};
 
 pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
@@ -139,10 +142,20 @@ impl Binder<'_> {
                 Err(SqlError::unsupported("a column reference in a DEFAULT expression"))
             }
             Node::Column(name) => {
-                let (name, qualifier) = name.split_last().expect("a name has a part");
-                self.column(qualifier, name).map(Expr::Column)
+                let (last, qualifier) = name.split_last().expect("a name has a part");
+                match self.column(qualifier, last) {
+                    Err(error)
+                        if error.state == SqlState::UNDEFINED_COLUMN
+                            && qualifier.is_empty()
+                            && self.source(name).is_ok() =>
+                    {
+                        self.whole_row_value(node, name)
+                    }
+                    column => column.map(Expr::Column),
+                }
             }
-            Node::Star(_) => Err(SqlError::unsupported("a reference to a whole row")),
+            Node::Star(name) if name.is_empty() => Err(syntax_error("* is not allowed here")),
+            Node::Star(name) => self.whole_row_value(node, name),
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
@@ -172,11 +185,12 @@ impl Binder<'_> {
             },
             Node::ArraySubquery(query) => self.array_subquery(query),
             Node::Array(items) => self.array(items, None),
-            Node::Row(_) => Err(SqlError::unsupported("a row as a value")),
+            Node::Row(items) => self.row_value(items),
             Node::Access(root, path) => self.access(root, path),
             Node::Call(call) => self.function(call),
             Node::Grouping(args) => self.grouping_call(args),
             Node::NamedArgument(..) => Err(SqlError::unsupported("a named argument")),
+            Node::Variadic(_) => Err(SqlError::unsupported("VARIADIC in this call")),
         }
     }
 
@@ -185,6 +199,13 @@ impl Binder<'_> {
     fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;
+        if knows_unicode(collation) || self.letter_cases.may_be_unicode() {
+            let has_named_another = self.collation.is_some() || !self.stored_collations.is_empty();
+            if self.is_in_stored_text() {
+                self.stored_collations.insert(collation.to_owned());
+            }
+            return self.letter_cases.collate(value, collation, self.columns.count(), has_named_another);
+        }
         if self.is_in_stored_text() {
             self.stored_collations.insert(collation.to_owned());
             return Ok(value);
@@ -203,7 +224,8 @@ impl Binder<'_> {
     }
 
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
-        expr::call(name, self.scalars(args)?)
+        let args = self.scalars(args)?;
+        self.letter_cases.call(name, args)
     }
 
     /// The operands of AND or OR. Those in parentheses that have the same operator join the same list.

@@ -14,7 +14,8 @@ impl Binder<'_> {
     fn own_name(&self, item: &ast::Expr) -> Option<String> {
         use ast::Expr as Node;
         let name = match item {
-            Node::Column(name) => name.last()?,
+            Node::Column(name) | Node::Star(name) => name.last()?,
+            Node::Row(_) => "row",
             Node::Call(call) => call.name.rsplit('.').next()?,
             Node::Grouping(_) => "grouping",
             Node::Array(_) | Node::ArraySubquery(_) => "array",

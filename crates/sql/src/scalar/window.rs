@@ -201,6 +201,12 @@ impl Binder<'_> {
         }
         let window = match over {
             ast::Over::Named(name) => Ok(self.named_window(name)?),
+            // As in Greenplum, `OVER (w)` is `OVER w`. PostgreSQL refuses it if `w` has a frame.
+            ast::Over::Defined(ast::Window { base: Some(name), partition_by, order_by, frame: None })
+                if partition_by.is_empty() && order_by.is_empty() =>
+            {
+                self.named_window(name)
+            }
             ast::Over::Defined(window) => self.inherit(window),
         };
         if let ast::Over::Named(name) | ast::Over::Defined(ast::Window { base: Some(name), .. }) = over {

@@ -12,6 +12,7 @@ use plan::{FrameExclusion, FrameUnits};
 use super::record::without_collation;
 use super::writer::{Writer, recorded};
 use crate::scalar::INTERVAL_FIELDS;
+use crate::scope::{Source, WholeRow};
 use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
 
 /// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
@@ -60,7 +61,7 @@ pub(super) fn spell_type(ty: Type) -> Result<String> {
     Ok(spell_type_name(&ast::TypeName { name, modifiers, is_array: element != ty }))
 }
 
-fn spell_type_name(ast::TypeName { name, modifiers, is_array }: &ast::TypeName) -> String {
+pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array }: &ast::TypeName) -> String {
     let listed = |list: &[i32]| if list.is_empty() { String::new() } else { format!("({})", list.iter().format(",")) };
     let limits = listed(modifiers);
     let spelling = match (name.as_str(), modifiers.as_slice()) {
@@ -144,6 +145,7 @@ impl Writer {
 
     fn node(&mut self, node: &Expr) -> Result<()> {
         match node {
+            _ if let Some(source) = self.recorded.clone().whole_rows.get(&from_ref(node)) => self.whole_row(source)?,
             Expr::Column(name) => return self.column(node, name),
             Expr::Star(_) => {
                 let notes = self.recorded.clone();
@@ -221,7 +223,7 @@ impl Writer {
             Expr::Subquery(query) => self.between("(", ")", |w| w.query(query))?,
             Expr::ArraySubquery(query) => self.between("ARRAY(", ")", |w| w.query(query))?,
             Expr::Array(items) => self.between("ARRAY[", "]", |w| w.exprs(items))?,
-            Expr::Row(fields) => self.between("ROW(", ")", |w| w.exprs(fields))?,
+            Expr::Row(fields) => self.between("ROW(", ")", |w| w.list(fields, ", ", Self::row_item))?,
             Expr::Access(root, path) => {
                 self.between("(", ")", |w| w.expr(root))?;
                 path.iter().try_for_each(|step| self.access(step))?;
@@ -232,8 +234,31 @@ impl Writer {
                 self.term(Term::Name(name.clone()));
                 self.clause(" => ", Some(value))?;
             }
+            Expr::Variadic(array) => self.clause("VARIADIC ", Some(array))?,
         }
         Ok(())
+    }
+
+    /// The cast keeps a select list or a ROW from expanding it.
+    fn whole_row(&mut self, source: &Source) -> Result<()> {
+        let first =
+            source.fields.first().ok_or_else(|| SqlError::unsupported("storing a whole row without columns"))?;
+        if source.row == WholeRow::Scalar {
+            return self.reference(first.column.id);
+        }
+        let mut qualifier = recorded(&self.references, first.column.id)?.clone();
+        qualifier.pop();
+        self.append(qualifier);
+        self.sql("*::record");
+        Ok(())
+    }
+
+    fn row_item(&mut self, item: &Expr) -> Result<()> {
+        let notes = self.recorded.clone();
+        match notes.stars.get(&from_ref(item)) {
+            Some(fields) => self.list(fields, ", ", |w, field| w.reference(field.column.id)),
+            None => self.expr(item),
+        }
     }
 
     fn column(&mut self, node: &Expr, name: &[String]) -> Result<()> {
@@ -280,6 +305,7 @@ impl Writer {
 
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
         match operand {
+            _ if target.name == "record" && matches!(operand, Expr::Star(_)) => return self.node(operand),
             // The constant has this type already.
             _ if self.is_constant(operand) && target.modifiers.is_empty() => return self.node(operand),
             Expr::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
@@ -289,11 +315,21 @@ impl Writer {
         Ok(())
     }
 
+    /// One of the fields that `(value).*` stands for.
+    pub fn expanded_field(&mut self, root: &Expr, path: &[Access], name: &str) -> Result<()> {
+        self.between("(", ")", |w| w.expr(root))?;
+        path[..path.len() - 1].iter().chain([&Access::Field(name.to_owned())]).try_for_each(|step| self.access(step))
+    }
+
     fn access(&mut self, step: &Access) -> Result<()> {
         match step {
             Access::Field(name) => {
                 self.sql(".");
                 self.term(Term::Name(name.clone()));
+                Ok(())
+            }
+            Access::AllFields => {
+                self.sql(".*");
                 Ok(())
             }
             Access::Index(index) => self.between("[", "]", |w| w.expr(index)),

@@ -9,6 +9,7 @@ use std::ptr::from_ref;
 use model::Result;
 use model::catalog::{QualifiedName, RangeEntry, RangeIndex, Relation, Term};
 
+use super::expression::spell_type_name;
 use super::print::UniqueNames;
 use super::writer::{Writer, recorded};
 use crate::scope::Source;
@@ -163,6 +164,9 @@ impl Writer {
         outputs.iter().try_for_each(|ast::Output { expr, alias: _ }| match expr {
             ast::Expr::Star(_) => (recorded(&notes.stars, from_ref(expr))?.iter())
                 .try_for_each(|field| output(self, &field.name, &|w| w.reference(field.column.id))),
+            ast::Expr::Access(root, path) if let Some(fields) = notes.expansions.get(&from_ref(expr)) => {
+                fields.iter().try_for_each(|name| output(self, name, &|w| w.expanded_field(root, path, name)))
+            }
             _ => output(self, recorded(&notes.labels, from_ref(expr))?, &|w| w.expr(expr)),
         })
     }
@@ -197,7 +201,23 @@ impl Writer {
                 self.between(if *lateral { "LATERAL (" } else { "(" }, ")", |w| w.query(query))?;
                 self.alias(source()?, alias, false)
             }
-            FromSource::Function { name, args, with_ordinality } => {
+            FromSource::Sample(sample) => {
+                self.table_reference(&sample.table)?;
+                self.between(&format!(" TABLESAMPLE {} (", sample.method), ")", |w| w.expr(&sample.percentage))?;
+                sample.seed.iter().try_for_each(|seed| self.between(" REPEATABLE (", ")", |w| w.expr(seed)))
+            }
+            FromSource::Function { name, args, definitions, .. } if !definitions.is_empty() => {
+                self.function(name, args)?;
+                self.alias(source()?, alias, false)?;
+                self.between("(", ")", |w| {
+                    w.list(definitions, ", ", |w, (name, ty)| {
+                        w.term(Term::Name(name.clone()));
+                        w.sql(&format!(" {}", spell_type_name(ty)));
+                        Ok(())
+                    })
+                })
+            }
+            FromSource::Function { name, args, with_ordinality, .. } => {
                 self.function(name, args)?;
                 self.sql_if(*with_ordinality, " WITH ORDINALITY");
                 // A function's column may be named after its alias.

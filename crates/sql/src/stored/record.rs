@@ -17,7 +17,8 @@ use plan::logical::Logical;
 use crate::binder::Binder;
 use crate::query::Rows;
 use crate::recorder::{Recorder, Untyped, Using};
-use crate::scope::{Field, Source};
+use crate::refusal::refuse;
+use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::set_functions::returns_set;
 use crate::syntax::ast;
 
@@ -116,6 +117,26 @@ impl Binder<'_> {
 
     pub fn record_star(&mut self, star: &ast::Expr, fields: &[Field]) {
         self.record(|recorder| drop(recorder.stars.insert(star, fields.to_vec())));
+    }
+
+    pub fn record_whole_row(&mut self, node: &ast::Expr, source: &Source) -> Result<()> {
+        let has_own_names =
+            source.row != WholeRow::Reshaped && source.fields.iter().map(|field| &field.name).all_unique();
+        refuse(
+            self.recorder.is_some() && !has_own_names,
+            "storing a whole row of a join, or of renamed or repeated columns,",
+        )?;
+        refuse(
+            self.recorder.is_some() && self.levels.iter().any(|level| level.clause == Clause::Check),
+            "a whole row in a check",
+        )?;
+        self.record(|recorder| drop(recorder.whole_rows.insert(node, source.clone())));
+        Ok(())
+    }
+
+    pub fn record_expansion(&mut self, node: &ast::Expr, fields: &[(String, Expr)]) {
+        let names = || fields.iter().map(|(name, _)| name.clone()).collect();
+        self.record(|recorder| drop(recorder.expansions.insert(node, names())));
     }
 
     pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {

@@ -2,7 +2,7 @@
 
 use expr::system::Signature;
 use model::oids::TYPES;
-use model::{Element, Registry, Result, RoleId, SqlError, Type, Value};
+use model::{Element, Registry, Result, RoleId, RowShape, SqlError, Type, Value};
 
 use super::NO_OID;
 use super::database::{C_COLLATION, DEFAULT_COLLATION};
@@ -27,15 +27,15 @@ const PSEUDO_TYPES: [(u32, &str); 2] = [(2283, "anyelement"), (2281, "internal")
 struct Listed<'a> {
     oid: u32,
     name: String,
-    /// For a row type, `record`, and for an array of one, an array that is stored in the same way.
+    /// For a row type, `record`, and for an array of one, `record[]`.
     ty: Type,
     row: Option<RowType<'a>>,
 }
 
 fn all_types(snapshot: &Snapshot) -> impl Iterator<Item = Listed<'_>> {
     let of_relations = snapshot.row_types().map(|(row, name)| {
-        let records = Type::Float8.array().filter(|_| row.is_array);
-        let ty = records.unwrap_or(Type::Numbered(Element::ANY));
+        let record = Type::Record(RowShape::ANY);
+        let ty = record.array().filter(|_| row.is_array).unwrap_or(record);
         Listed { oid: row.oid(), name, ty, row: Some(row) }
     });
     built_in_types().map(|(oid, name, ty)| Listed { oid, name, ty, row: None }).chain(of_relations)
@@ -134,7 +134,7 @@ impl Traits {
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => 'D',
             Type::Float4 | Type::Float8 | Type::Oid | Type::Reg(_) => 'N',
             _ if ty.is_exact_number() => 'N',
-            Type::Void | Type::Numbered(_) | Type::AnyArray => 'P',
+            Type::Void | Type::Numbered(_) | Type::Record(_) | Type::AnyArray => 'P',
             Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => 'S',
             Type::Interval => 'T',
             Type::Unknown => 'X',
@@ -145,7 +145,7 @@ impl Traits {
             Type::Array(element) if Traits::of(element.ty()).alignment == 'd' => 'd',
             Type::Bool | Type::InternalChar | Type::Name | Type::Uuid | Type::Unknown => 'c',
             Type::Int2 => 's',
-            Type::Interval | Type::Numbered(_) | Type::AnyArray => 'd',
+            Type::Interval | Type::Numbered(_) | Type::Record(_) | Type::AnyArray => 'd',
             _ if ty.size() == 8 => 'd',
             _ => 'i',
         };
@@ -171,7 +171,7 @@ fn conversion_name(ty: Type, conversion: &str) -> String {
     let is_underscored = matches!(Traits::of(ty).category, 'D' | 'P' | 'T');
     match ty {
         Type::Array(_) => format!("array_{conversion}"),
-        _ if is_underscored || matches!(ty, Type::Json | Type::NodeTree | Type::Numeric | Type::Uuid) => {
+        _ if is_underscored || matches!(ty, Type::Json | Type::Jsonb | Type::NodeTree | Type::Numeric | Type::Uuid) => {
             format!("{}_{conversion}", type_name(ty))
         }
         _ => format!("{}{conversion}", type_name(ty)),

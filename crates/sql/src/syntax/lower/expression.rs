@@ -174,13 +174,12 @@ impl Lowering<'_> {
                 Access::Slice(self.optional_expr(&indices.lidx)?, self.optional_expr(&indices.uidx)?)
             }
             Kind::AIndices(indices) => Access::Index(self.expr(required(&indices.uidx)?)?),
-            Kind::AStar(_) => return Err(SqlError::unsupported("expanding a composite value")),
+            Kind::AStar(_) => Access::AllFields,
             _ => Access::Field(string(step)?),
         })
     }
 
     fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
-        refuse(call.func_variadic, "VARIADIC")?;
         let mut lowered = Call {
             name: builtin_name(&call.funcname)?,
             args: self.exprs(&call.args)?,
@@ -191,6 +190,10 @@ impl Lowering<'_> {
             filter: self.optional_expr(&call.agg_filter)?,
             over: None,
         };
+        if call.func_variadic {
+            let array = lowered.args.pop().ok_or_else(malformed)?;
+            lowered.args.push(Expr::Variadic(Box::new(array)));
+        }
         if call.agg_within_group {
             lowered.within_group = std::mem::take(&mut lowered.order_by);
         }

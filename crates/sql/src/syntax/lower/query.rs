@@ -1,12 +1,15 @@
 //! SELECT, VALUES and set operations, with their clauses.
 
 use grammar::raw::{self, GroupingSetKind, JoinType, Node, SelectStmt};
-use model::{Result, SqlError};
+use model::{Result, SqlError, SqlState};
 
-use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, strings};
+use super::expression::type_name;
+use super::{
+    Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, relation_name, required, strings,
+};
 use crate::ast::{
     Alias, Body, Cte, Distinct, Expr, FromItem, FromSource, GroupingItem, Join, JoinConstraint, Ordering, Output,
-    Preserved, Query, Select, SetOperation, SetOperator, With,
+    Preserved, Query, Sample, Select, SetOperation, SetOperator, With,
 };
 use crate::command::Command;
 use crate::refusal::refuse;
@@ -232,7 +235,7 @@ impl Lowering<'_> {
             }
             Kind::RangeFunction(function) => (self.table_function(function)?, &function.alias),
             Kind::JoinExpr(join) => (FromSource::Join(self.nested(|lowering| lowering.join(join))?), &join.alias),
-            Kind::RangeTableSample(_) => return Err(SqlError::unsupported("TABLESAMPLE")),
+            Kind::RangeTableSample(sample) => (FromSource::Sample(self.sample(sample)?), &None),
             _ => return Err(SqlError::unsupported("this kind of FROM item")),
         };
         Ok(FromItem { source, alias: alias(given)? })
@@ -243,13 +246,41 @@ impl Lowering<'_> {
             return Err(SqlError::unsupported("ROWS FROM with several functions"));
         };
         let [call, columns] = items(only) else { return Err(malformed()) };
-        refuse(columns.node.is_some() || !function.coldeflist.is_empty(), "a column definition list")?;
+        refuse(columns.node.is_some(), "a column definition list inside ROWS FROM")?;
+        let definitions = self.each(&function.coldeflist, |_, column| {
+            let column = contents!(column, ColumnDef)?;
+            refuse(column.coll_clause.is_some(), "COLLATE in a column definition list")?;
+            Ok((column.colname.clone(), type_name(required(&column.type_name)?)?))
+        })?;
         match self.expr(call)? {
-            Expr::Call(call) if call.aggregate_syntax().is_none() => {
-                Ok(FromSource::Function { name: call.name, args: call.args, with_ordinality: function.ordinality })
-            }
+            Expr::Call(call) if call.aggregate_syntax().is_none() => Ok(FromSource::Function {
+                name: call.name,
+                args: call.args,
+                with_ordinality: function.ordinality,
+                definitions,
+            }),
             _ => Err(SqlError::unsupported("this kind of FROM item")),
         }
+    }
+
+    fn sample(&mut self, sample: &raw::RangeTableSample) -> Result<Box<Sample>> {
+        let method = builtin_name(&sample.method)?;
+        if !matches!(method.as_str(), "bernoulli" | "system") {
+            return Err(SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("tablesample method {method} does not exist"),
+            ));
+        }
+        let [percentage] = sample.args.as_slice() else {
+            let message = format!("tablesample method {method} requires 1 argument, not {}", sample.args.len());
+            return Err(SqlError::new(SqlState::INVALID_TABLESAMPLE_ARGUMENT, message));
+        };
+        Ok(Box::new(Sample {
+            table: self.table_reference(required(&sample.relation)?)?,
+            method,
+            percentage: self.expr(percentage)?,
+            seed: self.optional_expr(&sample.repeatable)?,
+        }))
     }
 
     fn join(&mut self, join: &raw::JoinExpr) -> Result<Box<Join>> {

@@ -1,0 +1,62 @@
+//! Rows as values, each held as one string of bytes.
+//!
+//! Only the binder knows the fields of a [`Type::Record`], so a value begins with a heading that gives their types and names.
+//! The fields follow, each as an [array](crate::array) of one element. No record is ever stored.
+
+use model::{Result, RowShape, Type, Value};
+
+use crate::Expr;
+use crate::array::{self, Elements};
+use crate::vector::cell::Cell;
+
+/// As a parameter: a record of any shape.
+pub(crate) const ANY_RECORD: Type = Type::Record(RowShape::ANY);
+
+/// The number of bytes that follow, and then each field's oid, its name and a zero. The types have no modifiers.
+pub fn record_heading<'a>(fields: impl IntoIterator<Item = (&'a str, Type)>) -> Expr {
+    let mut entries = Vec::new();
+    for (name, ty) in fields {
+        entries.extend((ty.oid() as u16).to_be_bytes());
+        entries.extend(name.bytes().chain([0]));
+    }
+    Expr::Literal(Value::Bytes([&(entries.len() as u32).to_be_bytes()[..], &entries].concat()), Type::Bytea)
+}
+
+pub(crate) struct Field<'a> {
+    pub name: &'a [u8],
+    pub ty: Type,
+    pub element: &'a [u8],
+}
+
+impl<'a> Field<'a> {
+    pub fn cell(&self) -> Cell<'a> {
+        array::cell(self.element, self.ty)
+    }
+
+    pub fn is_null(&self) -> bool {
+        array::is_null(self.element)
+    }
+}
+
+pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    let parts =
+        record.split_first_chunk().and_then(|(size, rest)| rest.split_at_checked(u32::from_be_bytes(*size) as usize));
+    let (mut heading, mut values) = parts.unwrap_or_default();
+    std::iter::from_fn(move || {
+        let (oid, rest) = heading.split_first_chunk()?;
+        let name = &rest[..memchr::memchr(0, rest)?];
+        heading = &rest[name.len() + 1..];
+        let ty = Type::from_oid(u16::from_be_bytes(*oid).into())?;
+        let element = Elements::like(values, ty).next()?;
+        values = &values[element.len()..];
+        Some(Field { name, ty, element })
+    })
+}
+
+/// As in PostgreSQL, that a field has no equality is found only when records are compared.
+pub(crate) fn check_comparable(record: &[u8]) -> Result<()> {
+    match fields(record).find(|field| matches!(field.ty.element().unwrap_or(field.ty), Type::Json | Type::Void)) {
+        Some(Field { ty, .. }) => fail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}"),
+        None => Ok(()),
+    }
+}

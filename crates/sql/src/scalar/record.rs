@@ -1,0 +1,165 @@
+//! Rows as values: `ROW(a, b)`, the name of a FROM item, and the fields of either.
+
+use expr::{Coercion, Expr};
+use itertools::Itertools;
+use model::catalog::Relation;
+use model::{Result, RowShape, SqlError, SqlState, Type, Value};
+
+use super::function::wrong_use;
+use super::{is_null, not, resolve_unknown};
+use crate::binder::Binder;
+use crate::refusal::refuse;
+use crate::scope::{Presence, Shape, WholeRow};
+use crate::syntax::ast;
+
+/// Each level of records and arrays doubles the quotes in a value's text.
+const MAX_DEPTH: usize = 5;
+const MAX_FIELDS: usize = 1664;
+
+/// Whether it ends in `.*`, and so stands for several items of a list.
+pub(crate) fn is_expansion(item: &ast::Expr) -> bool {
+    match item {
+        ast::Expr::Access(_, path) => path.last() == Some(&ast::Access::AllFields),
+        _ => matches!(item, ast::Expr::Star(_)),
+    }
+}
+
+impl Binder<'_> {
+    pub fn shape_of(&self, ty: Type) -> Option<&Shape> {
+        let Type::Record(shape) = ty else { return None };
+        self.shapes.get(usize::try_from(shape.number).ok()?)
+    }
+
+    pub fn record_of(&mut self, fields: Vec<(String, Expr)>, is_anonymous: bool) -> Result<Expr> {
+        if fields.len() > MAX_FIELDS {
+            return Err(SqlError::new(
+                SqlState::TOO_MANY_COLUMNS,
+                format!("a row can have at most {MAX_FIELDS} fields"),
+            ));
+        }
+        let mut shape = Shape { fields: Vec::new(), is_anonymous, depth: 1 };
+        let mut args = Vec::new();
+        for (name, value) in fields {
+            let value = resolve_unknown(value)?;
+            let ty = value.ty().unconstrained();
+            refuse(matches!(value.ty(), Type::Numbered(_) | Type::ZeroBasedArray(_)), "such a field in a row")?;
+            let within = self.shape_of(ty.element().unwrap_or(ty)).map_or(0, |inner| inner.depth);
+            shape.depth = shape.depth.max(1 + within + usize::from(ty.element().is_some()));
+            shape.fields.push((name, ty));
+            args.push(expr::coerce(value, ty, Coercion::Implicit)?);
+        }
+        refuse(shape.depth > MAX_DEPTH, &format!("nesting rows and arrays more than {MAX_DEPTH} deep"))?;
+        args.insert(0, expr::record_heading(shape.fields.iter().map(|(name, ty)| (name.as_str(), *ty))));
+        let number = self.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
+            self.shapes.push(shape);
+            self.shapes.len() - 1
+        });
+        expr::call_as("(row)", args, Type::Record(RowShape { number: number as i32 }))
+    }
+
+    pub(super) fn row_value(&mut self, items: &[ast::Expr]) -> Result<Expr> {
+        let fields = (1..).map(|number| format!("f{number}")).zip(self.row_items(items)?).collect();
+        self.record_of(fields, true)
+    }
+
+    /// The fields of `ROW(items)`.
+    pub(super) fn row_items(&mut self, items: &[ast::Expr]) -> Result<Vec<Expr>> {
+        let mut fields = Vec::new();
+        for item in items {
+            match item {
+                ast::Expr::Star(name) => fields.extend(self.whole_row(item, name)?),
+                _ if is_expansion(item) => fields.extend(self.expansion(item)?.into_iter().map(|(_, field)| field)),
+                _ => fields.push(self.scalar(item)?),
+            }
+        }
+        Ok(fields)
+    }
+
+    /// The row of the FROM item of this name. It is NULL where an outer join found none, unlike a row of NULLs.
+    pub(super) fn whole_row_value(&mut self, node: &ast::Expr, name: &[String]) -> Result<Expr> {
+        let (depth, source) = self.source(name).map(|(depth, source)| (depth, source.clone()))?;
+        self.record_whole_row(node, &source)?;
+        self.referenced_levels.push(depth);
+        self.usage.columns.extend(source.fields.iter().map(|field| field.column.id));
+        if source.row == WholeRow::Scalar {
+            return Ok(source.fields[0].column.into());
+        }
+        let fields = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
+        let record = self.record_of(fields, source.row == WholeRow::Anonymous)?;
+        if source.outer_joins == 0 {
+            return Ok(record);
+        }
+        let anchor = source.fields.first().ok_or_else(|| SqlError::unsupported("a whole row without columns"))?.column;
+        let outer_joins = source.outer_joins;
+        let presences = &mut self.levels[depth].presences;
+        let known = presences.iter().find(|known| (known.anchor, known.outer_joins) == (anchor, outer_joins));
+        let marker = known.map(|known| known.marker).unwrap_or_else(|| {
+            let marker = self.columns.add(format!("{}.*", name.join(".")), Type::Bool);
+            presences.push(Presence { marker, anchor, outer_joins });
+            marker
+        });
+        let otherwise = Box::new(Expr::null(record.ty()));
+        Ok(Expr::Case { branches: vec![(not(is_null(marker.into())), record)], otherwise })
+    }
+
+    pub(super) fn field_of(&mut self, record: Expr, name: &str) -> Result<Expr> {
+        let missing = || {
+            SqlError::new(
+                SqlState::UNDEFINED_COLUMN,
+                format!("could not identify column \"{name}\" in record data type"),
+            )
+        };
+        match (record.ty(), name) {
+            (Type::Numbered(_), "x" | "n") => expr::call(&format!("({name})"), vec![record]),
+            (Type::Numbered(_), _) => Err(missing()),
+            (ty, _) if let Some(shape) = self.shape_of(ty) => {
+                match shape.fields.iter().positions(|(own, _)| own == name).at_most_one() {
+                    Ok(position) => field_at(shape, record, position.ok_or_else(missing)?),
+                    Err(_) => Err(SqlError::unsupported(format!("taking the field \"{name}\" of a row that has two"))),
+                }
+            }
+            (ty, _) => {
+                Err(wrong_use(format!("column notation .{name} applied to type {ty}, which is not a composite type")))
+            }
+        }
+    }
+
+    /// The names and values that `(record).*` stands for.
+    pub fn expansion(&mut self, item: &ast::Expr) -> Result<Vec<(String, Expr)>> {
+        let ast::Expr::Access(root, path) = item else { return Err(SqlError::internal("only a value is expanded")) };
+        let record = self.access(root, &path[..path.len() - 1])?;
+        self.infer_from(&record);
+        refuse(matches!(record.ty(), Type::Numbered(_)), "expanding a row of _pg_expandarray")?;
+        let not_a_record = || wrong_use(format!("type {} is not composite", record.ty()));
+        let count = self.shape_of(record.ty()).ok_or_else(not_a_record)?.fields.len();
+        let mut fields = Vec::new();
+        for position in 0..count {
+            let copy = self.copy_of(&record)?;
+            let shape = self.shape_of(record.ty()).ok_or_else(not_a_record)?;
+            fields.push((shape.fields[position].0.clone(), field_at(shape, copy, position)?));
+        }
+        self.record_expansion(item, &fields);
+        Ok(fields)
+    }
+
+    /// Lets a record be compared with one whose fields have other names, if they have the same types.
+    pub(super) fn in_shape_of(&self, model: &Expr, value: Expr) -> Expr {
+        let types = |record: &Expr| Some(self.shape_of(record.ty())?.fields.iter().map(|(_, ty)| *ty).collect_vec());
+        match (types(model), types(&value)) {
+            (Some(a), Some(b)) if a == b && model.ty() != value.ty() => {
+                Expr::Cast { input: Box::new(value), to: model.ty(), explicit: true }
+            }
+            _ => value,
+        }
+    }
+
+    /// The relation whose rows are of the type with this name.
+    pub fn row_type(&self, name: &ast::TypeName) -> Option<Relation> {
+        self.find_relation(&name.name.split('.').map(str::to_owned).collect_vec()).ok().flatten()
+    }
+}
+
+fn field_at(shape: &Shape, record: Expr, position: usize) -> Result<Expr> {
+    let number = Expr::Literal(Value::Int(position as i128), Type::Int4);
+    expr::call_as("(field)", vec![record, number], shape.fields[position].1)
+}
