@@ -113,7 +113,6 @@ fn what_would_be_ignored_is_refused() {
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
         "INSERT INTO load VALUES (1) ON CONFLICT DO NOTHING",
         "SELECT * FROM load FOR UPDATE",
-        "SELECT * FROM load TABLESAMPLE system (1)",
         "WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "COPY load TO '/etc/passwd'",

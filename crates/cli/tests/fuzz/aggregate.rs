@@ -56,6 +56,11 @@ impl Scope<'_> {
             let fraction = dice.pick(&["0.5", "0.25", "0", "1"]);
             let distinct = if dice.chance(22) { "DISTINCT " } else { "" };
             match (kind, dice.below(24)) {
+                (Jsonb, 20..) => {
+                    let value = local.without_subqueries().value(Jsonb);
+                    let all = format!("jsonb_agg({distinct}{value} ORDER BY {value}{}){filter}", self.direction());
+                    format!("nullif({all} -> 0, 'null')")
+                }
                 (_, 22) => format!("percentile_disc({fraction}) {}", within(kind)),
                 (_, 23) => format!("mode() {}", within(kind)),
                 (Integer | Text, 20) => {
@@ -100,6 +105,7 @@ impl Scope<'_> {
             (Float, 4..6) => format!("floor({})", call("avg", Float)),
             (Bool, _) => call(dice.pick(&["bool_and", "bool_or"]), Bool),
             (Uuid, _) => format!("({extreme}({}::text){ending})::uuid", self.value(Uuid)),
+            (Jsonb, _) => format!("({extreme}({}::text){ending})::jsonb", Jsonb.canonical(&self.value(Jsonb))),
             _ => call(extreme, kind),
         }
     }

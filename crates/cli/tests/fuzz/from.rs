@@ -129,8 +129,14 @@ impl Scope<'_> {
         let right = if self.dice.chance(12) {
             let last = self.over(left).without_subqueries().value(Kind::Integer);
             let columns = vec![Column::computed(String::new(), Kind::Integer)];
-            let series = Relation { sql: format!("generate_series(1, {last} % 4)"), columns, rows: 3.0 };
-            self.aliased(&series, Some("n"))
+            let sql = match self.dice.chance(30) {
+                true => {
+                    let jsonb = self.over(left).without_subqueries().value(Kind::Jsonb);
+                    format!("(SELECT value::bigint FROM jsonb_array_elements_text({jsonb} -> 'a'))")
+                }
+                false => format!("generate_series(1, {last} % 4)"),
+            };
+            self.aliased(&Relation { sql, columns, rows: 3.0 }, Some("n"))
         } else {
             self.aliased(&parenthesized(self.over(left).correlated().query(&self.kinds())), None)
         };

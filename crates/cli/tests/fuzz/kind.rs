@@ -3,7 +3,7 @@
 //! Every value is made from a small whole number, so that different columns have values in common.
 //!
 //! Invariant: a statement has one right answer. Floats are multiples of a power of two, whose sums are exact in any
-//! order. Equal values print alike, except `Numeric`s, whose scale is trimmed before they are shown or stored.
+//! order. Equal values print alike, except `Numeric`s and the numbers in `Jsonb`s, whose scale is trimmed before they are shown or stored.
 
 use crate::dice::Dice;
 
@@ -22,12 +22,18 @@ pub enum Kind {
     Interval,
     Bool,
     Uuid,
+    /// An object with a number `k`, a string `s` and an array `a`.
+    Jsonb,
 }
 
 use Kind::*;
 
+/// What is built of a NULL.
+const NOTHING: &str = r#"'{"a": [null, null], "k": null, "s": null}'"#;
+
 impl Kind {
-    pub const ALL: [Kind; 11] = [Integer, Money, Numeric, Float, Text, Char, Date, Timestamp, Interval, Bool, Uuid];
+    pub const ALL: [Kind; 12] =
+        [Integer, Money, Numeric, Float, Text, Char, Date, Timestamp, Interval, Bool, Uuid, Jsonb];
 
     pub fn random(dice: &Dice) -> Kind {
         dice.pick(&[&[Integer; 7][..], &[Text, Text, Money], &Kind::ALL].concat())
@@ -46,6 +52,7 @@ impl Kind {
             Interval => &["interval"],
             Bool => &["boolean"],
             Uuid => &["uuid"],
+            Jsonb => &["jsonb"],
         }
     }
 
@@ -72,6 +79,12 @@ impl Kind {
             Interval => format!("({n} % 90000 * interval '1 hour')"),
             Bool => format!("({n} % 2 = 0)"),
             Uuid => format!("md5({n}::text)::uuid"),
+            Jsonb => {
+                let number = format!("CASE WHEN {n} % 3 = 0 THEN {n} * 1.0 ELSE {n} END");
+                format!(
+                    "nullif(jsonb_build_object('s', {word}, 'k', {number}, 'a', ARRAY[{n} % 2, {n} % 5]), {NOTHING})"
+                )
+            }
         }
     }
 
@@ -92,6 +105,10 @@ impl Kind {
 
     /// Hides which of several equal values was chosen.
     pub fn canonical(self, value: &str) -> String {
-        if self == Numeric { format!("trim_scale({value})") } else { value.to_owned() }
+        match self {
+            Numeric => format!("trim_scale({value})"),
+            Jsonb => format!("replace(({value})::text, '.0', '')::jsonb"),
+            _ => value.to_owned(),
+        }
     }
 }

@@ -34,7 +34,7 @@ impl Scope<'_> {
             return digest(&parenthesized(query));
         }
         let order = self.dice.clause(25, || self.total_order(query.columns.len()));
-        let needs_trimming = query.columns.iter().any(|column| column.kind == Kind::Numeric);
+        let needs_trimming = query.columns.iter().any(|column| matches!(column.kind, Kind::Numeric | Kind::Jsonb));
         if order.is_empty() && !needs_trimming {
             return query.sql;
         }

@@ -40,6 +40,11 @@ impl Scope<'_> {
         let (same, small) = (|| self.value(kind), || 1 + dice.below(5));
         let leaf = |kind| self.leaf(kind).sql;
         match (kind, dice.below(14)) {
+            _ if dice.chance(2) => format!("(ROW({}, {})).f2", leaf(self.kind()), same()),
+            (Integer | Text | Bool, _) if dice.chance(6) => self.part_of_jsonb(kind),
+            (Jsonb, 6..9) => format!("({} || ({} - 'k'))", same(), same()),
+            (Jsonb, 9..12) => format!("jsonb_set({}, '{{a,-1}}', to_jsonb({}))", same(), self.value(Integer)),
+            (Jsonb, 12..) => format!("({} #- '{{a,0}}')", same()),
             (_, 0) => format!("coalesce({}, {})", leaf(kind), kind.literal(dice)),
             (_, 1) => format!("coalesce({}, {})", same(), same()),
             (_, 2) => format!("CASE WHEN {} THEN {} ELSE {} END", self.condition(), same(), same()),
@@ -78,6 +83,24 @@ impl Scope<'_> {
             (Bool, _) => format!("({})", self.condition()),
             (Char, 6..10) => format!("({})::char(7)", self.value(Text)),
             (Char | Interval | Uuid, _) => format!("CASE {} WHEN 1 THEN {} END", self.value(Integer), same()),
+        }
+    }
+
+    fn part_of_jsonb(&self, kind: Kind) -> String {
+        let jsonb = self.value(Jsonb);
+        match (kind, self.dice.below(3)) {
+            (Integer, 0) => format!("({jsonb} -> 'k')::bigint"),
+            (Integer, 1) => format!("({jsonb}::json #>> '{{a,1}}')::bigint"),
+            (Integer, _) => format!("jsonb_array_length({jsonb} -> 'a')"),
+            (Text, 0) => format!("ROW({jsonb} ->> 's', {})::text", self.value(Date)),
+            (Text, _) => format!("({jsonb} ->> 's')"),
+            (_, 0) => format!("({jsonb} @> '{{\"a\": [{}]}}')", self.dice.below(5)),
+            (_, 1) => format!("({jsonb} <@ {})", self.value(Jsonb)),
+            // These are compared as records, in which NULL equals NULL.
+            _ => {
+                let record = |jsonb| format!("coalesce(ROW({jsonb}, {}::bigint))", self.value(Integer));
+                format!("({} {} {})", record(jsonb), self.dice.pick(&COMPARISONS), record(self.value(Jsonb)))
+            }
         }
     }
 

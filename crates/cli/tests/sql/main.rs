@@ -6,6 +6,7 @@ mod clients;
 mod close;
 mod console;
 mod drivers;
+mod greenplum;
 mod memory;
 mod narrow;
 mod outside;

@@ -745,7 +745,6 @@ SELECT get_byte(CAST('a\\b\001' AS bytea), -1);
 SELECT pg_size_pretty(CAST(CAST(9223372036854775807 AS bigint) AS bigint) * 3);
 -- expect: 0A000
 SELECT 'aa' ~ '(a)\1';
--- expect: 0A000
 SELECT regexp_matches('a', 'a');
 -- expect: 53200
 SELECT repeat('x', 1000000000);

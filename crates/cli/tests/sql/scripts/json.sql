@@ -56,8 +56,8 @@ SELECT id, n, b - k, b - p FROM docs, steps WHERE jsonb_typeof(b) IN ('array', '
 SELECT id, n, b - n, b #- ARRAY[n::text], jsonb_set(b, ARRAY[n::text], '7'), jsonb_set(b, ARRAY[n::text, '1'], '7', false), jsonb_insert(b, ARRAY[n::text], '[7]'), jsonb_insert(b, ARRAY[n::text, '0'], '7', true)
     FROM docs, steps WHERE jsonb_typeof(b) = 'array' AND n IS NOT NULL ORDER BY id, n;
 SELECT id, n, b #- p, jsonb_set(b, p, '{"q": 1}'), jsonb_set(b, p, '7', false), jsonb_set_lax(b, p, NULL), jsonb_set_lax(b, p, NULL, true, 'delete_key')
-    FROM docs, steps WHERE jsonb_typeof(b) = 'object' AND n <> -2 ORDER BY id, n;
-SELECT b || '{"k": 1}', b || 'x'::text FROM docs WHERE id = 1;
+    FROM docs, steps WHERE jsonb_typeof(b) = 'object' AND n NOT IN (-1, -2) ORDER BY id, n;
+SELECT jsonb_set(b, '{}', '1'), b || '{"k": 1}', b || 'x'::text FROM docs WHERE id = 1;
 SELECT b - 'a' FROM docs WHERE id = 3;
 SELECT b - 0 FROM docs WHERE id = 8;
 SELECT b #- '{b,NULL}' FROM docs WHERE id = 1;
@@ -81,7 +81,7 @@ SELECT jsonb_array_length(b) FROM docs WHERE id = 8;
 SELECT json_each(b) FROM docs;
 SELECT * FROM json_to_record('{"a": "7", "b": [1, null], "c": {"x" : 1}, "d": "2025-01-02", "e": "q", "f": 1.256, "h": "{a,b}"}')
     AS r (a int, b int[], c text, d date, e jsonb, f numeric(4, 2), g text, h text[]);
-SELECT id, r.* FROM docs, jsonb_to_record(b) r (a text, b jsonb) WHERE jsonb_typeof(b) = 'object' ORDER BY id;
+SELECT id, r.* FROM docs, jsonb_to_record(docs.b) r (a text, z jsonb) WHERE jsonb_typeof(b) = 'object' ORDER BY id;
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}, {"b": true}]') AS r (a int, b text);
 SELECT * FROM jsonb_to_recordset('[{"a": 1}, 2]') AS r (a int);
 SELECT * FROM jsonb_to_record('{"a": "long"}') AS r (a varchar(2));

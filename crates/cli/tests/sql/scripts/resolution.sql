@@ -34,7 +34,7 @@ ANALYZE t (a, a);
 ANALYZE (full) t;
 ANALYZE t (a);
 SELECT sum(b) OVER w FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
-SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
+SELECT sum(b) OVER (w ROWS 2 PRECEDING) FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
 SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS a PRECEDING);
 SELECT interval '3 4:05' minute to second, interval '-4:05.5' minute to second;
 SELECT interval '1 day 2:03' minute to second, interval '1 day -2:03' minute to second;

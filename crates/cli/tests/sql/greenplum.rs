@@ -1,0 +1,34 @@
+//! Greenplum's own expressions, which PostgreSQL lacks. Each must equal its spelling in PostgreSQL's terms.
+
+use testbed::Cluster;
+
+use crate::LEDGERLINE;
+
+#[tokio::test]
+async fn median_decode_and_a_framed_window_in_parentheses_mean_what_they_do_in_greenplum() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session
+        .run("CREATE TABLE t AS SELECT i, nullif(i % 3, 0) AS k, i * i * 0.5 AS x FROM generate_series(1, 20) i")
+        .await;
+    let at = "timestamptz '2025-03-09 00:00+00'";
+    session.run("SET TIME ZONE 'America/New_York'").await;
+    for (ours, theirs, rest) in [
+        ("median(x)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY x)", "GROUP BY k ORDER BY k"),
+        ("median(k) FILTER (WHERE i > 99)", "NULL", ""),
+        ("median(i * interval '1 hour')", "interval '10.5 hours'", ""),
+        (&format!("median({at} + i * interval '5 hours')"), &format!("{at} + max(i) * interval '2.625 hours'"), ""),
+        (
+            "decode(k, 1, 'one', NULL, 'none')",
+            "CASE WHEN k = 1 THEN 'one' WHEN k IS NULL THEN 'none' END",
+            "ORDER BY i",
+        ),
+        ("decode(k, 2, 0, x)", "CASE k WHEN 2 THEN 0 ELSE x END", "ORDER BY i"),
+        ("sum(x) OVER (w)", "sum(x) OVER w", "WINDOW w AS (ORDER BY i ROWS 1 PRECEDING) ORDER BY i"),
+    ] {
+        let mut expected = session.rows(&format!("SELECT {theirs} FROM t {rest}")).await;
+        expected.truncate(if rest.is_empty() { 1 } else { usize::MAX });
+        assert_eq!(session.rows(&format!("SELECT {ours} FROM t {rest}")).await, expected, "{ours}");
+    }
+    cluster.assert_nothing_panicked();
+}
