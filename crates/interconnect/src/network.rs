@@ -23,8 +23,11 @@ use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
+const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
+const MOST_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -36,7 +39,7 @@ pub(crate) struct Connection {
 }
 
 /// Shared, so that callers who arrive during a dial wait for it instead of making their own.
-type Dial = Shared<BoxFuture<'static, Result<Connection, String>>>;
+type Dial = Shared<BoxFuture<'static, Result<Connection, Arc<io::Error>>>>;
 
 struct Dialled {
     dial: Dial,
@@ -59,6 +62,8 @@ pub struct Network {
     dials: Mutex<HashMap<Lane, HashMap<Address, Dialled>>>,
     /// The peers whose last handshake failed authentication, remembered so that each failure is logged only once.
     estranged: Mutex<HashSet<Address>>,
+    /// Some of the peers that a dial has failed to reach, since the list was last taken.
+    unanswered_dials: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -67,8 +72,18 @@ impl Network {
     pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
         let pre_auth = PreAuthQueue::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
-        let (arrivals, dials, estranged, handlers, mailboxes) = Default::default();
-        Arc::new(Network { credentials, pre_auth, arrivals, runtime, dials, estranged, handlers, mailboxes })
+        let (arrivals, dials, estranged, unanswered_dials, handlers, mailboxes) = Default::default();
+        Arc::new(Network {
+            credentials,
+            pre_auth,
+            arrivals,
+            runtime,
+            dials,
+            estranged,
+            unanswered_dials,
+            handlers,
+            mailboxes,
+        })
     }
 
     /// Binds, and then serves in the background on the caller's runtime. Peers must spell `address` as it is given
@@ -105,10 +120,12 @@ impl Network {
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
-    async fn introduce_to(&self, to: &str) -> io::Result<(CloseOnDrop, FrameReader)> {
+    async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
         let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
         stream.set_nodelay(true)?;
-        match timeout(HANDSHAKE_TIMEOUT, self.credentials.answer(&mut stream, to)).await? {
+        let limit =
+            if matches!(lane, Lane::Queries | Lane::Rows) { HANDSHAKE_TIMEOUT_FOR_QUERIES } else { HANDSHAKE_TIMEOUT };
+        match timeout(limit, self.credentials.answer(&mut stream, to)).await? {
             Ok(()) => drop(self.estranged.lock().remove(to)),
             Err(error) => {
                 if error.kind() == io::ErrorKind::PermissionDenied && self.estranged.lock().insert(to.to_owned()) {
@@ -118,7 +135,7 @@ impl Network {
             }
         }
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
-        let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.connect(stream))).await??;
+        let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
@@ -142,7 +159,7 @@ impl Network {
         }
     }
 
-    pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, String> {
+    pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, Arc<io::Error>> {
         let is_usable = |dial: &Dial| dial.peek().is_none_or(|done| done.as_ref().is_ok_and(|c| !c.link.is_closed()));
         let dial = {
             let mut dials = self.dials.lock();
@@ -153,8 +170,8 @@ impl Network {
             } else {
                 let runtime = Handle::try_current().ok().or_else(|| self.runtime.get().cloned());
                 let runtime = runtime.expect("a network that dials from outside a runtime has listened");
-                let task = runtime.spawn(self.clone().dial(to.to_owned()));
-                let dial = task.map(|joined| joined.map_err(|e| e.to_string())?.map_err(|e| e.to_string()));
+                let task = runtime.spawn(self.clone().dial(to.to_owned(), lane));
+                let dial = task.map(|joined| joined.map_err(io::Error::other).flatten().map_err(Arc::new));
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
@@ -170,6 +187,28 @@ impl Network {
     /// tells a reply that is on its way from one that will never come.
     pub fn is_receiving(&self, from: &str, lane: Lane, period: Duration) -> bool {
         self.link_to(from, lane).and_then(|link| link.last_data_arrival()).is_some_and(|at| at.elapsed() < period)
+    }
+
+    /// Whether the latest dial on this lane found the port closed. That shows a process to be gone, and not merely slow.
+    pub fn was_refused(&self, by: &str, lane: Lane) -> bool {
+        let dials = self.dials.lock();
+        let outcome = dials.get(&lane).and_then(|dials| dials.get(by)?.dial.peek());
+        matches!(outcome, Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    /// Returns the peers that have not answered a dial since this was last called, not even with a refusal.
+    pub fn take_unanswered_dials(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.unanswered_dials.lock())
+    }
+
+    fn note_failed_dial(&self, to: &str, error: &io::Error) {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        let mut unanswered = self.unanswered_dials.lock();
+        if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
+            && unanswered.len() < MOST_UNANSWERED_DIALS
+        {
+            unanswered.insert(to.to_owned());
+        }
     }
 
     pub(crate) fn link_to(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {
@@ -209,13 +248,15 @@ impl Network {
     }
 
     /// Begins a check of each connection that has something waiting to be sent, or that has been used since its last
-    /// check if that was more than `routine` ago.
+    /// check if that was more than `routine` ago. The control lane is spared the second kind, so that an idle cluster stays quiet.
     pub(crate) fn connections_to_check(&self, routine: Duration) -> Vec<(Address, Connection)> {
         let now = Instant::now();
         let mut due = Vec::new();
-        for (address, Dialled { dial, last_used, last_checked }) in self.dials.lock().values_mut().flatten() {
+        let mut dials = self.dials.lock();
+        let all = dials.iter_mut().flat_map(|(lane, dials)| dials.iter_mut().map(move |dialled| (*lane, dialled)));
+        for (lane, (address, Dialled { dial, last_used, last_checked })) in all {
             let Some(Ok(connection)) = dial.peek() else { continue };
-            let is_routine = *last_used > *last_checked && now >= *last_checked + routine;
+            let is_routine = lane != Lane::Control && *last_used > *last_checked && now >= *last_checked + routine;
             if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {
                 *last_checked = now;
                 due.push((address.clone(), connection.clone()));
@@ -224,8 +265,9 @@ impl Network {
         due
     }
 
-    pub(crate) async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
-        let (link, mut reader) = self.introduce_to(&to).await?;
+    pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
+        let (link, mut reader) =
+            self.introduce_to(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

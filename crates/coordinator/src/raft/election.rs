@@ -1,0 +1,190 @@
+//! Decides when a standby stands for election.
+//!
+//! openraft's own timer stands after a fixed silence. An election ends sessions, so that timer is held back while this
+//! coordinator, or the leader's messages, have been running late. A standby also asks a silent leader's host process about
+//! it. If the leader is waiting for a processor, the standby waits too, since a successor would inherit the same load. If
+//! the host is silent as well, the machine has most likely gone, and the standby stands sooner than the timer would.
+//!
+//! Raft is safe whenever anyone stands, so nothing here bears on an answer.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::FusedFuture;
+use interconnect::CallError;
+use model::call::{Call, Lane};
+use model::config::COORDINATORS;
+use model::{CoordinatorId, Term};
+use parking_lot::Mutex;
+use protocol::{Lateness, Patience};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::store::Store;
+use super::{ELECTION_TIMEOUT_MS, HEARTBEAT_MS, Peers, Raft};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// openraft sends heartbeats on a tick of one and a half intervals.
+const USUAL_GAP: Duration = Duration::from_millis(HEARTBEAT_MS * 3 / 2);
+/// No standby votes until the leader has been silent for this long.
+const LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.1);
+/// Just under the silence after which openraft's timer stands, so it holds that back only when it is stretched.
+const TIMER_SILENCE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.0 + ELECTION_TIMEOUT_MS.1 - 200);
+/// A coordinator that has been held up for this long gives the leader as long again to be heard.
+const PAUSE: Duration = Duration::from_secs(1);
+const ASK_HOST_AFTER: Duration = Duration::from_millis(600);
+const HOST_PATIENCE: Duration = Duration::from_secs(5);
+/// The standbys stand this far apart, so that they do not split the vote.
+const STAGGER: Duration = Duration::from_millis(150);
+
+/// Asks a host whether its coordinator's control threads are running, or ready to run.
+pub struct IsCoordinatorStarved {
+    pub coordinator: CoordinatorId,
+}
+
+impl Call for IsCoordinatorStarved {
+    type Reply = bool;
+    const NAME: &'static str = "is_coordinator_starved";
+    const LANE: Lane = Lane::Control;
+}
+
+/// What one coordinator has seen of the others' punctuality, and of its own.
+pub struct Punctuality {
+    started_at: Instant,
+    lateness: Mutex<Lateness>,
+    /// That of this process's own timers alone.
+    own_lateness: Mutex<Lateness>,
+    last_message: Mutex<Option<LeaderMessage>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct LeaderMessage {
+    term: Term,
+    leader: CoordinatorId,
+    at: Instant,
+}
+
+impl Punctuality {
+    pub fn new() -> Punctuality {
+        Punctuality {
+            started_at: Instant::now(),
+            lateness: Mutex::default(),
+            own_lateness: Mutex::default(),
+            last_message: Mutex::default(),
+        }
+    }
+
+    pub fn patience(&self) -> Patience {
+        Patience::given(self.lateness.lock().at(self.started_at.elapsed()))
+    }
+
+    pub fn own_lateness(&self) -> Duration {
+        self.own_lateness.lock().at(self.started_at.elapsed())
+    }
+
+    fn note_own_delay(&self, delay: Duration) {
+        self.note_delay(delay);
+        self.own_lateness.lock().note(self.started_at.elapsed(), delay);
+    }
+
+    pub fn note_delay(&self, delay: Duration) {
+        self.lateness.lock().note(self.started_at.elapsed(), delay);
+    }
+
+    pub fn heard_from_leader(&self, term: Term, leader: CoordinatorId) {
+        let mut last_message = self.last_message.lock();
+        match *last_message {
+            Some(last) if last.term > term => return,
+            Some(last) if last.term == term => self.note_delay(last.at.elapsed().saturating_sub(USUAL_GAP)),
+            _ => {}
+        }
+        *last_message = Some(LeaderMessage { term, leader, at: Instant::now() });
+    }
+
+    /// For a new leader: its predecessor, unless that handed over.
+    pub fn take_silent_leader(&self) -> Option<CoordinatorId> {
+        self.last_message.lock().take().filter(|last| last.at.elapsed() >= LEASE).map(|last| last.leader)
+    }
+
+    fn last_message(&self) -> Option<LeaderMessage> {
+        *self.last_message.lock()
+    }
+}
+
+pub(super) async fn time_elections(peers: Arc<Peers>, raft: Raft, store: Store) {
+    tokio::select! {
+        never = hold_back_the_timer(&peers.punctuality, &raft) => match never {},
+        never = consult_the_leaders_host(&peers, &raft, &store) => match never {},
+    }
+}
+
+/// The timer is off unless this turns it on, so a coordinator that wakes from a pause notes its own lateness first.
+async fn hold_back_the_timer(punctuality: &Punctuality, raft: &Raft) -> Infallible {
+    let mut awake_since = Instant::now();
+    loop {
+        let limit = punctuality.patience().stretch(TIMER_SILENCE);
+        let is_leader_silent = |last: LeaderMessage| last.at.elapsed() >= limit && awake_since.elapsed() >= PAUSE;
+        raft.runtime_config().elect(punctuality.last_message().is_none_or(is_leader_silent));
+        let due = Instant::now() + LOOK_EVERY;
+        tokio::time::sleep_until(due).await;
+        punctuality.note_own_delay(due.elapsed());
+        if due.elapsed() >= PAUSE {
+            awake_since = Instant::now();
+        }
+    }
+}
+
+async fn consult_the_leaders_host(peers: &Peers, raft: &Raft, store: &Store) -> Infallible {
+    let punctuality = &peers.punctuality;
+    let mut consulted_about = None;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Some(last) = punctuality.last_message() else { continue };
+        let is_still_silent = || punctuality.last_message() == Some(last) && store.image().term() == last.term;
+        if last.at.elapsed() < ASK_HOST_AFTER || !is_still_silent() {
+            continue;
+        }
+        // Standing early is considered only once in each silence.
+        let is_first_question = consulted_about.replace(last) != Some(last);
+        let turn = (usize::from(peers.me.0) + COORDINATORS - usize::from(last.leader.0)) % COORDINATORS;
+        let stand_at = (last.at + LEASE + STAGGER * turn as u32).max(Instant::now() + LEASE - ASK_HOST_AFTER);
+        let stand = async {
+            tokio::time::sleep_until(stand_at).await;
+            punctuality.note_own_delay(stand_at.elapsed());
+            if is_first_question && is_still_silent() && punctuality.patience().is_ordinary() {
+                tracing::info!("coordinator {} and its host are silent", last.leader);
+                // If Raft has stopped, `next_election` says so.
+                let _ = raft.trigger().elect(true).await;
+            }
+        };
+        let mut stand = pin!(stand.fuse());
+        let mut answer = pin!(is_starved(peers, last.leader));
+        let answer = loop {
+            tokio::select! {
+                biased;
+                answer = &mut answer => break answer,
+                () = &mut stand => {}
+            }
+        };
+        match answer {
+            // The silence so far counts as lateness, although it has yet to end.
+            Some(true) if is_still_silent() => punctuality.note_delay(last.at.elapsed()),
+            None if is_first_question && !stand.is_terminated() => stand.await,
+            _ => {}
+        }
+    }
+}
+
+/// `None` if the host does not answer.
+async fn is_starved(peers: &Peers, coordinator: CoordinatorId) -> Option<bool> {
+    let config = peers.directory.current();
+    let address = config.host_process_address(config.coordinator_host(coordinator));
+    match timeout(HOST_PATIENCE, peers.network.call(&address, &IsCoordinatorStarved { coordinator })).await.ok()? {
+        Ok(is_starved) => Some(is_starved),
+        // The cluster version is too old for this question.
+        Err(CallError::Refused(_)) => Some(false),
+        Err(CallError::NotSent(_) | CallError::Lost(_)) => None,
+    }
+}
