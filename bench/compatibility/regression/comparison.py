@@ -41,6 +41,7 @@ ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; N
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
 WITH_ALIASES = "once PostgreSQL's subqueries were given aliases"
 WITH_ARRAY_KEYS = "once PostgreSQL's FULL JOIN on IS NOT DISTINCT FROM was written as an equality of arrays"
+WITH_BARE_WINDOW = "once PostgreSQL's OVER (w) was written as OVER w"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
 CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
 INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id\b)"
@@ -52,6 +53,7 @@ CATALOG = re.compile(r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
 FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
 SYSTEM_COLUMNS = "ctid|xmin|xmax|cmin|cmax|tableoid"
+FIRST_USER_OID = 16384
 NUMERIC, REAL, DOUBLE = 1700, 700, 701
 # What PostgreSQL would answer if it could compile the pattern. The first x* takes the x, and all the rest match nothing.
 ANSWERS_BEYOND_POSTGRESQL = {"select 'x' ~ repeat('x*y*z*', 1000)": [(b"t",)]}
@@ -168,6 +170,12 @@ class Pair:
             self.theirs.require("ROLLBACK TO unchanged")
             sql = portable.with_array_keys(sql)
             rewriting = WITH_ARRAY_KEYS
+            theirs = answer_of(self.theirs, sql, data)
+        # Ledgerline follows Greenplum here.
+        if theirs.error == "42P20" and theirs.message.endswith("because it has a frame clause"):
+            self.theirs.require("ROLLBACK TO unchanged")
+            sql = re.sub(r"(?i)\bover\s*\(\s*(\w+)\s*\)", r"OVER \1", sql)
+            rewriting = WITH_BARE_WINDOW
             theirs = answer_of(self.theirs, sql, data)
         if not theirs.error:
             theirs = self.error_in_distribution(our_sql) or theirs
@@ -355,6 +363,7 @@ def brackets(client):
 def answer_of(client, sql, data):
     """A write that returns no rows answers with those of its table, unless they are many."""
     answer = client.ask(sql, data)
+    answer.columns = [(name, oid if oid < FIRST_USER_OID else type_name(client, oid)) for name, oid in answer.columns]
     table = portable.written_table(sql)
     if table and not answer.error and not answer.columns:
         if re.match(r"(?i)create\s+table\s+pg_\w+\s", sql):
@@ -367,6 +376,11 @@ def answer_of(client, sql, data):
         answer.columns = contents.columns
         answer.rows = contents.rows if len(contents.rows) <= most else []
     return answer
+
+
+def type_name(client, oid):
+    """Each server numbers its tables, and so their row types, in its own way."""
+    return client.require(f"SELECT {oid}::regtype").rows[0][0].decode()
 
 
 def projection(answer, columns):

@@ -85,7 +85,12 @@ pub fn fields(query: &Query) -> Fields {
     query
         .outputs
         .iter()
-        .map(|(name, column)| Field { name: name.clone(), ty: column.ty, origin: origin(column.id) })
+        .map(|(name, column)| Field {
+            name: name.clone(),
+            ty: column.ty,
+            origin: origin(column.id),
+            row_type: query.columns.row_types.get(&column.id).copied(),
+        })
         .collect()
 }
 

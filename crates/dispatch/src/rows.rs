@@ -26,6 +26,8 @@ pub struct Field {
     pub ty: Type,
     /// The column of a table or view, if it merely repeats one.
     pub origin: Option<(ObjectId, ColumnNumber)>,
+    /// The oid of its type, if it holds a relation's rows.
+    pub row_type: Option<u32>,
 }
 
 pub(crate) enum Piece {

@@ -14,6 +14,8 @@ pub struct Columns {
     /// Maps each column that only repeats a column of a table or view to that column. Drivers are told these origins,
     /// and look them up in the catalog.
     pub origins: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
+    /// The oid of the type of each output that holds a relation's rows.
+    pub row_types: HashMap<ColumnId, u32>,
     ctes: u32,
 }
 

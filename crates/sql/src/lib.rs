@@ -42,5 +42,6 @@ pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
-pub use stored::{Printer, ROW_ARRAY_OFFSET, Reader};
+pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
+pub use type_name::ROW_ARRAY_OFFSET;

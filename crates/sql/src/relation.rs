@@ -150,7 +150,7 @@ impl Binder<'_> {
         };
         let numbered = source.fields.iter().zip(relation.columns());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
-        source.row = WholeRow::OfRelation;
+        source.row = WholeRow::OfRelation(relation.id());
         source.name = vec![relation.name().schema.clone(), relation.name().name.clone()];
         Ok((plan, source))
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use expr::{Aggregate, Column, ColumnId, Expr};
-use model::{Result, SqlError, SqlState, Type};
+use model::{ObjectId, Result, SqlError, SqlState, Type};
 use plan::Window;
 use plan::logical::CteId;
 
@@ -44,10 +44,12 @@ pub(crate) enum WholeRow {
     /// A record of its fields.
     #[default]
     Anonymous,
-    /// The same, but PostgreSQL gives it the relation's own type.
-    OfRelation,
-    /// The same, but a stored definition cannot name it: it is a join, or a relation whose columns have been given other names.
-    Reshaped,
+    /// The same, but of the relation's own type.
+    OfRelation(ObjectId),
+    /// A relation whose columns have been given other names, which its own type does not have.
+    Renamed,
+    /// A record of its fields, which a stored definition cannot name, since that keeps no alias of a join.
+    OfJoin,
     /// Its only field, which is a function's result.
     Scalar,
 }
@@ -56,8 +58,8 @@ pub(crate) enum WholeRow {
 #[derive(PartialEq)]
 pub(crate) struct Shape {
     pub fields: Vec<(String, Type)>,
-    /// Whether `record` is what PostgreSQL would call its type.
-    pub is_anonymous: bool,
+    /// The relation whose row type it is, if it is not just a `record`.
+    pub relation: Option<ObjectId>,
     /// How many levels of records and arrays it has.
     pub depth: usize,
 }
@@ -209,8 +211,8 @@ impl Source {
         let Some(alias) = alias else { return Ok(self) };
         self.name = vec![alias.name.clone()];
         rename_fields(&mut self.fields, alias, "table")?;
-        if self.row == WholeRow::OfRelation && !alias.columns.is_empty() {
-            self.row = WholeRow::Reshaped;
+        if matches!(self.row, WholeRow::OfRelation(_)) && !alias.columns.is_empty() {
+            self.row = WholeRow::Renamed;
         }
         Ok(self)
     }

@@ -1,11 +1,15 @@
 //! From the names of types to [`Type`]s.
 
+use model::catalog::LAST_ID;
 use model::oids::TYPES;
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Type};
 
 use crate::ast;
 use crate::refusal::refuse;
+
+/// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
+pub const ROW_ARRAY_OFFSET: u32 = LAST_ID + 1;
 
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 

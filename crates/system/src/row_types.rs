@@ -1,6 +1,6 @@
 //! As in PostgreSQL, each of a user's tables and views has a row type of its own name, and a type for arrays of that.
 //!
-//! They are only listed: no value has them. Their oids are derived from the relation's, so nothing is stored.
+//! A whole row has its relation's type, but nothing can be cast to one. Their oids are derived from the relation's, so nothing is stored.
 
 use std::collections::HashSet;
 

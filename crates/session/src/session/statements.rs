@@ -58,7 +58,7 @@ fn done(tag: &str) -> Result<Outcome> {
 }
 
 fn text_fields(names: &[&str]) -> Fields {
-    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None }).collect()
+    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None }).collect()
 }
 
 impl Session {

@@ -70,7 +70,7 @@ impl Binder<'_> {
                     return Ok(joined);
                 }
                 let fields = unqualified_fields(&joined.sources).cloned().collect();
-                (joined.plan, Source { row: WholeRow::Reshaped, ..Source::anonymous(fields) })
+                (joined.plan, Source { row: WholeRow::OfJoin, ..Source::anonymous(fields) })
             }
         };
         self.record_source(start, item, &mut plan, &source)?;

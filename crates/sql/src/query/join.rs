@@ -58,7 +58,7 @@ impl Binder<'_> {
                 let named = Source {
                     name: vec![alias.clone()],
                     needs_qualifier: true,
-                    row: WholeRow::Reshaped,
+                    row: WholeRow::OfJoin,
                     ..Source::anonymous(merged.clone())
                 };
                 check_distinct_names(&sources, std::slice::from_ref(&named))?;

@@ -37,9 +37,7 @@ impl Binder<'_> {
         with_ordinality: bool,
         definitions: &[(String, ast::TypeName)],
     ) -> Result<(Logical, Source)> {
-        if !has_defined_columns(name) {
-            return Err(syntax_error("a column definition list is only allowed for functions returning \"record\""));
-        }
+        refuse(!has_defined_columns(name), &format!("a column definition list for {name}"))?;
         if with_ordinality && !definitions.is_empty() {
             return Err(syntax_error("WITH ORDINALITY cannot be used with a column definition list"));
         }

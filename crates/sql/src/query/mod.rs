@@ -143,6 +143,9 @@ impl Binder<'_> {
     pub fn finish(&mut self, rows: Rows) -> Result<Query> {
         let (root, fields) = self.materialize(rows)?;
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
+        for field in &fields {
+            self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
+        }
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
         Ok(Query { root, outputs, columns: std::mem::take(&mut self.columns) })
     }

@@ -148,7 +148,7 @@ impl Binder<'_> {
                 expr::call("(numbered)", vec![expr::call("array", values)?, place])
             }
             (_, Some(names @ [_, _, ..])) => {
-                self.record_of(names.iter().map(|name| name.to_string()).zip(values).collect(), true)
+                self.record_of(names.iter().map(|name| name.to_string()).zip(values).collect(), None)
             }
             _ => Ok(values.remove(0)),
         }

@@ -151,19 +151,24 @@ impl Binder<'_> {
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         match (name, args.as_slice()) {
             ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
+            ("pg_typeof", [arg]) if let Some(oid) = self.row_type_oid(arg.ty()) => {
+                return expr::coerce(
+                    Expr::Literal(Value::Int(oid.into()), Type::Oid),
+                    Type::Reg(Registry::Type),
+                    Coercion::Explicit,
+                );
+            }
             ("pg_typeof", [arg]) => {
                 let ty = arg.ty();
-                refuse(
-                    self.shape_of(ty.element().unwrap_or(ty)).is_some_and(|shape| !shape.is_anonymous),
-                    "the type of a table's row",
-                )?;
                 return Ok(Expr::Literal(expr::reg_value(ty.oid(), &ty.to_string()), Type::Reg(Registry::Type)));
             }
             // Such functions are the binder's own, and trust their arguments.
             _ if name.starts_with('(') => return Err(no_such_function(name, &args)),
             ("user" | "current_role", []) => return self.scalar_function("current_user", args),
             ("current_catalog", []) => return self.scalar_function("current_database", args),
-            ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [_]) => {
+            ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [arg])
+                if !matches!(arg.ty(), Type::Record(_)) =>
+            {
                 return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
             }
             _ => {}

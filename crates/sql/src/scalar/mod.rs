@@ -256,6 +256,9 @@ impl Binder<'_> {
     fn binary(&mut self, left: &ast::Expr, operator: &str, right: &ast::Expr) -> Result<Expr> {
         match comparison::compare_op(operator) {
             Some(op) => self.comparison(op, left, right),
+            None if let (ast::Expr::Row(_), ast::Expr::Row(_)) = (left, right) => {
+                Err(SqlError::unsupported(format!("the operator {operator} between rows")))
+            }
             None => self.call(operator, [left, right]),
         }
     }

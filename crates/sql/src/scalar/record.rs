@@ -3,7 +3,7 @@
 use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::Relation;
-use model::{Result, RowShape, SqlError, SqlState, Type, Value};
+use model::{ObjectId, Result, RowShape, SqlError, SqlState, Type, Value};
 
 use super::function::wrong_use;
 use super::{is_null, not, resolve_unknown};
@@ -11,6 +11,7 @@ use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::{Presence, Shape, WholeRow};
 use crate::syntax::ast;
+use crate::type_name::ROW_ARRAY_OFFSET;
 
 /// Each level of records and arrays doubles the quotes in a value's text.
 const MAX_DEPTH: usize = 5;
@@ -30,14 +31,20 @@ impl Binder<'_> {
         self.shapes.get(usize::try_from(shape.number).ok()?)
     }
 
-    pub fn record_of(&mut self, fields: Vec<(String, Expr)>, is_anonymous: bool) -> Result<Expr> {
+    /// The oid by which clients know the type, if it is a relation's row type or an array of that.
+    pub fn row_type_oid(&self, ty: Type) -> Option<u32> {
+        let relation = self.shape_of(ty.element().unwrap_or(ty))?.relation?;
+        Some(relation.0 + ty.element().map_or(0, |_| ROW_ARRAY_OFFSET))
+    }
+
+    pub fn record_of(&mut self, fields: Vec<(String, Expr)>, relation: Option<ObjectId>) -> Result<Expr> {
         if fields.len() > MAX_FIELDS {
             return Err(SqlError::new(
                 SqlState::TOO_MANY_COLUMNS,
                 format!("a row can have at most {MAX_FIELDS} fields"),
             ));
         }
-        let mut shape = Shape { fields: Vec::new(), is_anonymous, depth: 1 };
+        let mut shape = Shape { fields: Vec::new(), relation, depth: 1 };
         let mut args = Vec::new();
         for (name, value) in fields {
             let value = resolve_unknown(value)?;
@@ -59,7 +66,7 @@ impl Binder<'_> {
 
     pub(super) fn row_value(&mut self, items: &[ast::Expr]) -> Result<Expr> {
         let fields = (1..).map(|number| format!("f{number}")).zip(self.row_items(items)?).collect();
-        self.record_of(fields, true)
+        self.record_of(fields, None)
     }
 
     /// The fields of `ROW(items)`.
@@ -85,7 +92,8 @@ impl Binder<'_> {
             return Ok(source.fields[0].column.into());
         }
         let fields = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
-        let record = self.record_of(fields, source.row == WholeRow::Anonymous)?;
+        refuse(source.row == WholeRow::Renamed, "a whole row of a table whose columns are given aliases")?;
+        let record = self.record_of(fields, if let WholeRow::OfRelation(id) = source.row { Some(id) } else { None })?;
         if source.outer_joins == 0 {
             return Ok(record);
         }

@@ -4,7 +4,7 @@ use std::ptr::from_ref;
 
 use expr::{ColumnId, quote_identifier};
 use itertools::Itertools;
-use model::catalog::{LAST_ID, Relation, Term};
+use model::catalog::{Relation, Term};
 use model::oids::TYPES;
 use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
 use plan::{FrameExclusion, FrameUnits};
@@ -14,9 +14,7 @@ use super::writer::{Writer, recorded};
 use crate::scalar::INTERVAL_FIELDS;
 use crate::scope::{Source, WholeRow};
 use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
-
-/// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
-pub const ROW_ARRAY_OFFSET: u32 = LAST_ID + 1;
+use crate::type_name::ROW_ARRAY_OFFSET;
 
 /// How tightly an expression holds together, loosest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,7 +14,6 @@ mod record;
 mod writer;
 
 use expr::{Coercion, Expr};
-pub use expression::ROW_ARRAY_OFFSET;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};

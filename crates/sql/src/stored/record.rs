@@ -121,11 +121,8 @@ impl Binder<'_> {
 
     pub fn record_whole_row(&mut self, node: &ast::Expr, source: &Source) -> Result<()> {
         let has_own_names =
-            source.row != WholeRow::Reshaped && source.fields.iter().map(|field| &field.name).all_unique();
-        refuse(
-            self.recorder.is_some() && !has_own_names,
-            "storing a whole row of a join, or of renamed or repeated columns,",
-        )?;
+            source.row != WholeRow::OfJoin && source.fields.iter().map(|field| &field.name).all_unique();
+        refuse(self.recorder.is_some() && !has_own_names, "storing a whole row of a join, or of repeated columns,")?;
         refuse(
             self.recorder.is_some() && self.levels.iter().any(|level| level.clause == Clause::Check),
             "a whole row in a check",

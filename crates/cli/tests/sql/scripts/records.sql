@@ -4,7 +4,7 @@ CREATE TABLE b (id int, note text) DISTRIBUTED BY (note);
 INSERT INTO a VALUES (1, 'x', 1.5, '{a,"b c"}'), (2, NULL, 0, '{}'), (3, 'q"(', NULL, NULL), (NULL, NULL, NULL, NULL), (1, 'x', 1.5, '{a,"b c"}');
 INSERT INTO b VALUES (1, ''), (3, 'a,b\'), (NULL, NULL), (4, 'far');
 SELECT a::text, row_to_json(a), to_jsonb(a.*), row_to_json(a, true), ROW(a.*, 1), (id, name), md5(a::text) FROM a ORDER BY a;
-SELECT ROW(), ROW(NULL::int), ROW(id, ROW(note, ARRAY[ROW(note)])), to_json(ROW(id, ROW(note))), pg_typeof(ROW(1)) FROM b ORDER BY id;
+SELECT ROW(), ROW(NULL::int), ROW(id, ROW(note, ARRAY[ROW(note)])), to_json(ROW(id, ROW(note))), pg_typeof(ROW(1)), pg_typeof(b) = pg_typeof(ROW(1)) FROM b ORDER BY id;
 SELECT s, (s).kg, (s).*, s IS NULL, s IS NOT NULL FROM (SELECT id, kg FROM a) s ORDER BY s DESC;
 SELECT (r).f1 + 1, (r).f2 FROM (SELECT ROW(id, note) AS r FROM b) t ORDER BY 1;
 SELECT (r).f3 FROM (SELECT ROW(id, note) AS r FROM b) t;
