@@ -32,13 +32,13 @@ def cases(path):
             yield name, ours, theirs[0] if theirs else ours
 
 
-def queries(expression, kind, byte_length):
+def queries(expression, kind, byte_length, table):
     """The query that is timed, and the one that is compared."""
     if kind == "query":
         return expression, expression
-    values = f"FROM (SELECT {expression} AS x FROM parcel_event) t"
+    values = f"FROM (SELECT {expression} AS x FROM {table}) t"
     if kind == "bool":
-        return f"SELECT count(*) FROM parcel_event WHERE {expression}", f"SELECT x, count(*) {values} GROUP BY x"
+        return f"SELECT count(*) FROM {table} WHERE {expression}", f"SELECT x, count(*) {values} GROUP BY x"
     if kind in ("text", "varchar"):
         checksum = "sum(ascii(md5(x)) * length(x))"
         return f"SELECT sum({byte_length}(x)) {values}", f"SELECT count(x), min(x), max(x), {checksum} {values}"
@@ -67,18 +67,22 @@ def main():
     args = parser.parse_args(namespace=argparse.Namespace(unstored=None, workload=servers.CLOSEBENCH.parent / "wide"))
 
     cluster = servers.Cluster(args.ledgerline, args.dir)
+    compare(cluster, closebench.open_duckdb(closebench.reference(args)), Path(__file__).with_suffix(".txt"), "parcel_event", args)
+
+
+def compare(cluster, theirs, path, table, args):
+    """Times the cases in a file over a table that both engines have, and exits."""
     ours = psycopg.connect(cluster.dsn, autocommit=True, prepare_threshold=None)
-    theirs = closebench.open_duckdb(closebench.reference(args))
     results = []
-    for name, our_sql, their_sql in cases(Path(__file__).with_suffix(".txt")):
+    for name, our_sql, their_sql in cases(path):
         if not re.search(args.only, name):
             continue
         kind = "query"
         if not our_sql.startswith("SELECT"):
-            [column] = ours.execute(f"SELECT {our_sql} FROM parcel_event LIMIT 0").description
+            [column] = ours.execute(f"SELECT {our_sql} FROM {table} LIMIT 0").description
             kind = column.type_display
-        our_timed, our_check = queries(our_sql, kind, "octet_length")
-        their_timed, their_check = queries(their_sql, kind, "strlen")
+        our_timed, our_check = queries(our_sql, kind, "octet_length", table)
+        their_timed, their_check = queries(their_sql, kind, "strlen", table)
         expected = theirs.execute(their_check).fetchall()
         answer = ours.execute(our_check).fetchall()
         is_right = closebench.same_rows(expected, [list(map(closebench.as_text, row)) for row in answer], False)

@@ -40,7 +40,10 @@ impl Scope<'_> {
         let (same, small) = (|| self.value(kind), || 1 + dice.below(5));
         let leaf = |kind| self.leaf(kind).sql;
         match (kind, dice.below(14)) {
-            _ if dice.chance(2) => format!("(ROW({}, {})).f2", leaf(self.kind()), same()),
+            // PostgreSQL knows no collation for a field of an anonymous row, and refuses to compare its text.
+            _ if !matches!(kind, Text | Char) && dice.chance(2) => {
+                format!("(ROW({}, {})).f2", leaf(self.kind()), same())
+            }
             (Integer | Text | Bool, _) if dice.chance(6) => self.part_of_jsonb(kind),
             (Jsonb, 6..9) => format!("({} || ({} - 'k'))", same(), same()),
             (Jsonb, 9..12) => format!("jsonb_set({}, '{{a,-1}}', to_jsonb({}))", same(), self.value(Integer)),

@@ -55,7 +55,7 @@ SELECT id FROM reading LIMIT max(id);
 SELECT id FROM reading LIMIT day;
 VALUES (1) UNION VALUES (2) ORDER BY 1 LIMIT 1;
 SELECT count(*) OVER (framed), absent(id) FROM reading WINDOW framed AS (ROWS 1 PRECEDING);
-SELECT count(*) OVER (framed) FROM reading WINDOW framed AS (ROWS 1 PRECEDING);
+SELECT count(*) OVER (framed ROWS 2 PRECEDING) FROM reading WINDOW framed AS (ROWS 1 PRECEDING);
 
 -- With neither keys nor aggregates, the rows are not read.
 SELECT 'kept' FROM reading WHERE 7 / id > 1 HAVING true;

@@ -65,7 +65,6 @@ SELECT 1e-45::float8::numeric(10,2), round(2.5, 30)::text, to_char(1e30, repeat(
 
 -- Functions that exist for one type exist for its kin, or are refused as unsupported.
 SELECT gcd(4.50, 6), lcm(4.50, 6), btrim('\x000100'::bytea, '\x00'), overlay('abc'::bytea placing 'Z' from 2);
--- expect: 0A000
 SELECT '[1]'::json -> 0;
 SELECT ARRAY[1] = ARRAY[1::bigint];
 SELECT ARRAY[1] @> ARRAY[1::bigint];

@@ -2,9 +2,9 @@
 SELECT format_type(1700, 2490371), format_type(1231, 2490371), format_type(1700, 65536004), format_type(26, 1), format_type(1028, 1);
 SELECT t, m, format_type(t, m) FROM unnest('{16,17,18,19,20,22,25,701,1009,1014,1042,1043,1082,1083,1184,1700,2950}'::oid[]) t, unnest(ARRAY[NULL, -2, -1, 0, 4, 5, 300]) m;
 -- expect: 0A000
-SELECT format_type(3802, NULL);
+SELECT format_type(869, NULL);
 -- expect: 0A000
-SELECT format_type(3807, NULL);
+SELECT format_type(1041, NULL);
 -- expect: 0A000
 SELECT format_type(600, 100);
 -- expect: 0A000
