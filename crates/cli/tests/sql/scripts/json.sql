@@ -55,7 +55,7 @@ SELECT '1' - '1';
 SELECT id, n, b - k, b - p FROM docs, steps WHERE jsonb_typeof(b) IN ('array', 'object') ORDER BY id, n;
 SELECT id, n, b - n, b #- ARRAY[n::text], jsonb_set(b, ARRAY[n::text], '7'), jsonb_set(b, ARRAY[n::text, '1'], '7', false), jsonb_insert(b, ARRAY[n::text], '[7]'), jsonb_insert(b, ARRAY[n::text, '0'], '7', true)
     FROM docs, steps WHERE jsonb_typeof(b) = 'array' AND n IS NOT NULL ORDER BY id, n;
-SELECT id, n, b #- p, jsonb_set(b, p, '{"q": 1}'), jsonb_set(b, p, '7', false), jsonb_set_lax(b, p, NULL), jsonb_set_lax(b, p, NULL, true, 'delete_key')
+SELECT id, n, b #- p, jsonb_set(b, p, '{"q": 1}'), jsonb_set(b, p, '7', false), jsonb_set_lax(b, p, nullif(b, b)), jsonb_set_lax(b, p, nullif(b, b), true, 'delete_key')
     FROM docs, steps WHERE jsonb_typeof(b) = 'object' AND n NOT IN (-1, -2) ORDER BY id, n;
 SELECT jsonb_set(b, '{}', '1'), b || '{"k": 1}', b || 'x'::text FROM docs WHERE id = 1;
 SELECT b - 'a' FROM docs WHERE id = 3;
