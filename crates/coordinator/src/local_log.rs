@@ -54,7 +54,12 @@ impl LocalLog {
         self.pins.pin(&self.log)
     }
 
-    /// No snapshot of this process is older, and none will be.
+    /// Pins a state that another coordinator has pinned.
+    pub fn adopt_snapshot(&self, state: ClusterState) -> Snapshot {
+        self.pins.adopt(&self.log, state)
+    }
+
+    /// No snapshot of this process is older, and none will be, except one that another coordinator has pinned.
     pub fn oldest_snapshot(&self) -> CommitNumber {
         self.pins.oldest(&self.log)
     }

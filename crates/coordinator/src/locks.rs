@@ -1,4 +1,4 @@
-//! Table locks, and the search for deadlocks among them.
+//! Table locks and advisory locks, and the search for deadlocks among them.
 //!
 //! Each object has holders and a queue. A request waits for every holder and every earlier waiter that it conflicts
 //! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term.
@@ -9,27 +9,32 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
+use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
 #[derive(Clone, Default)]
-pub struct HeldLocks(pub(crate) BTreeMap<ObjectId, LockMode>);
+pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
 
 impl HeldLocks {
     pub fn bytes(&self) -> usize {
-        2 * self.0.len() * size_of::<(ObjectId, LockMode)>()
+        2 * self.0.len() * size_of::<(Lockable, Vec<LockMode>)>()
     }
 
-    pub fn add(&mut self, object: ObjectId, mode: LockMode) {
-        let held = self.0.entry(object).or_insert(mode);
-        *held = mode.max(*held);
+    pub fn add(&mut self, object: Lockable, mode: LockMode) {
+        let modes = self.0.entry(object).or_default();
+        if !modes.contains(&mode) {
+            modes.push(mode);
+        }
     }
 
     /// The tables whose rows the holder may update or delete.
     pub(crate) fn modifiable(&self) -> impl Iterator<Item = ObjectId> {
-        self.0.iter().filter(|(_, mode)| **mode >= LockMode::Modify).map(|(table, _)| *table)
+        self.0
+            .iter()
+            .filter(|(_, modes)| modes.contains(&LockMode::Modify) || modes.contains(&LockMode::Exclusive))
+            .filter_map(|(locked, _)| if let Lockable::Object(table) = locked { Some(*table) } else { None })
     }
 }
 
@@ -40,16 +45,25 @@ pub struct LockManager {
 
 impl LockManager {
     /// Dropping the future leaves the queue.
-    pub async fn acquire(&self, txn: TxnId, object: ObjectId, mode: LockMode) -> Result<()> {
+    pub async fn acquire(&self, txn: TxnId, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
+        let object = object.into();
         let granted = self.table.lock().request(txn, object, mode)?;
         let _place = QueuePlace { manager: self, txn, object };
         granted.await.map_err(|_| SqlError::internal("a transaction ended while it waited for a lock"))
     }
 
+    /// Notes that two transactions are of one session, so that neither can end while the other waits.
+    pub fn pair(&self, a: TxnId, b: TxnId) {
+        self.table.lock().partners.extend([(a, b), (b, a)]);
+    }
+
     pub fn held_by(&self, txn: TxnId) -> HeldLocks {
         let table = self.table.lock();
-        let with_mode = |object: &ObjectId| Some((*object, *table.locks.get(object)?.holders.get(&txn)?));
-        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().filter_map(with_mode).collect())
+        let with_modes = |&object: &Lockable| {
+            let modes = table.locks.get(&object).and_then(|lock| lock.holders.get(&txn));
+            (object, modes.into_iter().flatten().copied().collect())
+        };
+        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().map(with_modes).collect())
     }
 
     pub fn blocks_others(&self, txn: TxnId) -> bool {
@@ -60,19 +74,22 @@ impl LockManager {
 
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
+        self.table.lock().partners.retain(|a, b| *a != txn && *b != txn);
     }
 
     /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
     pub fn release_since(&self, txn: TxnId, kept: &HeldLocks) {
         let mut table = self.table.lock();
         for object in table.objects_of.remove(&txn).unwrap_or_default() {
-            let kept = kept.0.get(&object).copied();
+            let mut is_kept = false;
             table.update(object, |lock| {
-                let held = lock.holders.remove(&txn);
-                lock.holders.extend(held.min(kept).map(|mode| (txn, mode)));
+                let mut modes = lock.holders.remove(&txn).unwrap_or_default();
+                modes.retain(|mode| kept.0.get(&object).is_some_and(|kept| kept.contains(mode)));
+                is_kept = !modes.is_empty();
+                lock.holders.extend(is_kept.then_some((txn, modes)));
                 lock.queue.retain(|waiter| waiter.txn != txn);
             });
-            if kept.is_some() {
+            if is_kept {
                 table.objects_of.entry(txn).or_default().insert(object);
             }
         }
@@ -82,7 +99,7 @@ impl LockManager {
 struct QueuePlace<'a> {
     manager: &'a LockManager,
     txn: TxnId,
-    object: ObjectId,
+    object: Lockable,
 }
 
 impl Drop for QueuePlace<'_> {
@@ -93,15 +110,17 @@ impl Drop for QueuePlace<'_> {
 
 #[derive(Default)]
 struct LockTable {
-    locks: HashMap<ObjectId, Lock>,
+    locks: HashMap<Lockable, Lock>,
     /// Everything that a transaction has asked for, whether or not it was granted.
-    objects_of: HashMap<TxnId, HashSet<ObjectId>>,
+    objects_of: HashMap<TxnId, HashSet<Lockable>>,
+    /// A session holds its advisory locks in a transaction of their own. This pairs it with the one that writes, both ways.
+    partners: HashMap<TxnId, TxnId>,
 }
 
 #[derive(Default)]
 struct Lock {
-    /// The strongest mode that each holds. It conflicts with all that a weaker one does.
-    holders: HashMap<TxnId, LockMode>,
+    /// Each with the modes that it holds.
+    holders: HashMap<TxnId, Vec<LockMode>>,
     queue: VecDeque<Waiter>,
 }
 
@@ -112,7 +131,7 @@ struct Waiter {
 }
 
 impl LockTable {
-    fn request(&mut self, txn: TxnId, object: ObjectId, mode: LockMode) -> Result<oneshot::Receiver<()>> {
+    fn request(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Result<oneshot::Receiver<()>> {
         let (wake, granted) = oneshot::channel();
         self.objects_of.entry(txn).or_default().insert(object);
         self.update(object, |lock| {
@@ -120,7 +139,8 @@ impl LockTable {
             let position = if lock.holders.contains_key(&txn) { 0 } else { lock.queue.len() };
             lock.queue.insert(position, Waiter { txn, mode, wake });
         });
-        while let Some(cycle) = self.cycle_through(txn) {
+        let is_waiting = self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn);
+        while is_waiting && let Some(cycle) = self.cycle_through(txn) {
             if !cycle.iter().any(|member| self.jump_queue(*member)) {
                 self.leave_queue(txn, object);
                 return Err(deadlock(&cycle));
@@ -129,12 +149,12 @@ impl LockTable {
         Ok(granted)
     }
 
-    fn leave_queue(&mut self, txn: TxnId, object: ObjectId) {
+    fn leave_queue(&mut self, txn: TxnId, object: Lockable) {
         self.update(object, |lock| lock.queue.retain(|waiter| waiter.txn != txn));
     }
 
     /// Changes a lock, and then grants it to whoever no longer has to wait.
-    fn update(&mut self, object: ObjectId, change: impl FnOnce(&mut Lock)) {
+    fn update(&mut self, object: Lockable, change: impl FnOnce(&mut Lock)) {
         let lock = self.locks.entry(object).or_default();
         change(lock);
         let mut position = 0;
@@ -151,8 +171,12 @@ impl LockTable {
         }
     }
 
-    /// The object that this transaction waits for, and its position in the queue.
-    fn wait_of(&self, txn: TxnId) -> Option<(ObjectId, usize)> {
+    /// The object that this transaction or its partner waits for, and its position in the queue.
+    fn wait_of(&self, txn: TxnId) -> Option<(Lockable, usize)> {
+        self.own_wait_of(txn).or_else(|| self.own_wait_of(*self.partners.get(&txn)?))
+    }
+
+    fn own_wait_of(&self, txn: TxnId) -> Option<(Lockable, usize)> {
         self.objects_of.get(&txn)?.iter().find_map(|object| {
             Some((*object, self.locks.get(object)?.queue.iter().position(|waiter| waiter.txn == txn)?))
         })
@@ -175,7 +199,7 @@ impl LockTable {
         while let Some(txn) = frontier.pop_front() {
             let Some((object, position)) = self.wait_of(txn) else { continue };
             for blocker in self.locks[&object].blockers(position) {
-                if blocker == start {
+                if blocker == start || self.partners.get(&blocker) == Some(&start) {
                     let mut cycle: Vec<_> =
                         std::iter::successors(Some(txn), |at| reached_from.get(at).copied()).collect();
                     cycle.reverse();
@@ -194,8 +218,8 @@ impl LockTable {
 impl Lock {
     fn conflicting_holders(&self, position: usize) -> impl Iterator<Item = TxnId> {
         let waiter = &self.queue[position];
-        let conflicting =
-            self.holders.iter().filter(|(txn, held)| **txn != waiter.txn && held.conflicts_with(waiter.mode));
+        let conflicts = |held: &[LockMode]| held.iter().any(|mode| mode.conflicts_with(waiter.mode));
+        let conflicting = self.holders.iter().filter(move |(txn, held)| **txn != waiter.txn && conflicts(held));
         conflicting.map(|(txn, _)| *txn)
     }
 
@@ -211,8 +235,10 @@ impl Lock {
             "a lock must not be granted while another transaction holds it in a conflicting mode"
         );
         let Some(waiter) = self.queue.remove(position) else { return };
-        let held = self.holders.entry(waiter.txn).or_insert(waiter.mode);
-        *held = waiter.mode.max(*held);
+        let held = self.holders.entry(waiter.txn).or_default();
+        if !held.contains(&waiter.mode) {
+            held.push(waiter.mode);
+        }
         // A waiter that has just given up holds the lock until its transaction ends, which harms nobody.
         let _ = waiter.wake.send(());
     }
@@ -272,6 +298,18 @@ mod tests {
     }
 
     #[test]
+    fn writers_of_different_partitions_share_a_table_and_keep_out_a_writer_of_all() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Modify.intention());
+        holds(&locks, 2, 7, Modify.intention());
+        holds(&locks, 3, 7, Append);
+        let mut truncation = waits(&locks, 4, 7, Exclusive.intention());
+        locks.release_all(txn(3));
+        assert!(is_granted(&mut truncation));
+        let _all = waits(&locks, 5, 7, Modify);
+    }
+
+    #[test]
     fn later_appenders_cannot_starve_a_drop_but_a_holder_passes_it() {
         let locks = LockManager::default();
         holds(&locks, 1, 7, Append);
@@ -302,6 +340,17 @@ mod tests {
         deadlocks(&locks, 3, 1, Modify);
         locks.release_all(txn(3));
         assert!(is_granted(&mut second));
+    }
+
+    #[test]
+    fn a_cycle_may_pass_from_a_transaction_to_its_partner() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Exclusive);
+        holds(&locks, 3, 8, Modify);
+        locks.pair(txn(1), txn(2));
+        locks.pair(txn(3), txn(4));
+        let _first = waits(&locks, 2, 8, Modify);
+        deadlocks(&locks, 4, 7, Exclusive);
     }
 
     #[test]

@@ -64,7 +64,7 @@ pub use record::record_heading;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
 pub use sleep::Sleep;
-pub use time::zone::check_time_zone;
+pub use time::zone::{check_time_zone, named_zones};
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};

@@ -42,9 +42,9 @@ pub struct LeaderHandle {
 /// A statement's view of the warehouse. It stays good through a change of leader.
 #[derive(Clone)]
 pub struct Snapshot {
-    pinned: coordinator::Snapshot,
-    term: Term,
-    row_counts: RowCounts,
+    pub(crate) pinned: coordinator::Snapshot,
+    pub(crate) term: Term,
+    pub(crate) row_counts: RowCounts,
 }
 
 impl Deref for Snapshot {

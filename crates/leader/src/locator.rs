@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::LeaderHandle;
+use crate::exports::Exports;
 use crate::fitness::Fitness;
 use crate::leases::Leases;
 use crate::link::{Link, Transport};
@@ -36,7 +37,8 @@ const SILENCE_IN_ELECTION: Duration = Duration::from_secs(3);
 /// Gives out [`LeaderHandle`]s. A coordinator process has one.
 pub struct Locator {
     coordinator: Arc<Coordinator>,
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
+    pub(crate) exports: Exports,
     pub(crate) admission: Arc<Admission>,
     pub(crate) leases: Arc<Leases>,
     /// The latest link, which may have ended.
@@ -52,6 +54,7 @@ impl Locator {
     pub fn start(coordinator: Arc<Coordinator>, network: Arc<Network>, config: &ClusterConfig) -> Arc<Locator> {
         let locator = Arc::new(Locator {
             coordinator,
+            exports: Exports::serve(&network),
             network,
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
             leases: Arc::default(),

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::catalog::{Role, Table};
-use model::{CommitNumber, LockMode, ObjectId, Result, RoleId, SegmentId, SqlError, StorageId, Term, TxnId};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, RoleId, SegmentId, SqlError, StorageId, Term, TxnId};
 use protocol::{LayoutChange, TxnStatus};
 use tokio::sync::{RwLock, watch};
 
@@ -193,12 +193,19 @@ requests! {
     }
 
     /// The reply says whether the lock was granted within `patience`.
-    "leader.lock": Lock { txn: TxnId, object: ObjectId, mode: LockMode, patience: Option<Duration> } -> bool = |_, table| {
+    "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, patience: Option<Duration> } -> bool = |_, table| {
         let transaction = table.transaction(txn)?;
         let transaction = transaction.read().await;
         // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
         let granted = tokio::task::unconstrained(transaction.as_ref().ok_or_else(transaction_lost)?.lock(object, mode));
         Ok(tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
+    }
+
+    /// Says that two transactions are of one session. A late one is refused, because `txn` has ended.
+    "leader.pair": Pair { txn: TxnId, other: TxnId } -> () = |_, table| {
+        table.transaction(other)?;
+        table.transaction(txn)?.read().await.as_ref().ok_or_else(transaction_lost)?.pair_with(other);
+        Ok(())
     }
 
     /// It must not be repeated, or be overtaken by a later [`Lock`], whose lock it would release.

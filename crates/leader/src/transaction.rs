@@ -10,7 +10,7 @@ use coordinator::{Changes, HeldLocks, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
-use model::{LockMode, ObjectId, Result, SqlState, StorageId, TxnId};
+use model::{LockMode, Lockable, Result, SqlState, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +20,7 @@ use crate::lease_table::transaction_lost;
 use crate::leases::Leases;
 use crate::link::{Link, is_transient};
 use crate::locator::RETRY_PAUSE;
-use crate::requests::{Begin, Commit, GetFreshIds, Lock, ReleaseLocks, Request, Resolve};
+use crate::requests::{Begin, Commit, GetFreshIds, Lock, Pair, ReleaseLocks, Request, Resolve};
 use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 
 /// How long a commit whose answer was lost waits for some leader to say what became of it.
@@ -89,12 +89,18 @@ impl Transaction {
 
     /// Waits its turn, and returns whether that came within `patience`. It fails with 40P01 if it would deadlock.
     /// Dropping the future leaves the queue.
-    pub async fn lock(&self, object: ObjectId, mode: LockMode, patience: Option<Duration>) -> Result<bool> {
+    pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode, patience: Option<Duration>) -> Result<bool> {
+        let object = object.into();
         let is_granted = self.ask(|| Lock { link: self.link.id, txn: self.id, object, mode, patience }).await?;
         if is_granted {
             self.locks.lock().add(object, mode);
         }
         Ok(is_granted)
+    }
+
+    /// Lets the search for deadlocks know that neither of the two can end while the other waits.
+    pub async fn pair_with(&self, other: &Transaction) -> Result<()> {
+        self.ask(|| Pair { link: self.link.id, txn: self.id, other: other.id }).await
     }
 
     pub fn locks(&self) -> HeldLocks {

@@ -14,7 +14,9 @@ use crate::snapshot::{OwnWrites, SegmentStamp};
 use crate::types::{Registry, RowShape, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
-use crate::{ByteSize, CommitNumber, Element, Epoch, LockMode, SegmentId, StatementNumber, Term, TxnId};
+use crate::{
+    ByteSize, CommitNumber, Element, Epoch, LockMode, Lockable, ObjectId, SegmentId, StatementNumber, Term, TxnId,
+};
 
 crate::formats! {
     newtype ByteSize(u64)
@@ -36,7 +38,15 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
-    enum LockMode { 0 => Append, 1 => Modify, 2 => Exclusive }
+    enum Lockable { 0 => Object(0 => object: ObjectId), 1 => Advisory { 0 => key: i64, 1 => is_pair: bool } }
+    enum LockMode {
+        0 => Append,
+        1 => Modify,
+        2 => Exclusive,
+        140 => IntendAppend,
+        141 => IntendModify,
+        142 => IntendExclusive,
+    }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
     custom DictionaryValues {}

@@ -32,7 +32,7 @@ pub use batch::Batch;
 pub use byte_size::ByteSize;
 pub use error::{Result, Retry, SqlError, SqlState};
 pub use ids::*;
-pub use lock::LockMode;
+pub use lock::{LockMode, Lockable};
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, SegmentStamp};

@@ -94,6 +94,8 @@ impl Type {
     pub const JSON_ARRAY: Type = Type::Array(Element::plain(114));
     pub const JSONB_ARRAY: Type = Type::Array(Element::plain(3802));
     pub const BYTEA_ARRAY: Type = Type::Array(Element::plain(17));
+    pub const FLOAT4_ARRAY: Type = Type::Array(Element::plain(700));
+    pub const CLASS_ARRAY: Type = Type::Array(Element::plain(2205));
     pub const ACL: Type = Type::Array(Element::plain(1033));
 
     /// The type of arrays of this, if there is one.

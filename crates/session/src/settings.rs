@@ -68,6 +68,7 @@ const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Defi
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),
     setting("bytea_output", "hex", Kind::Only(&["hex"])),
+    setting("check_function_bodies", "on", Kind::Bool),
     reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
     setting("client_min_messages", "notice", Kind::Text),
     reported("DateStyle", "ISO, MDY", Kind::Only(&["iso", "isomdy", "mdy", "isous", "us"])),
@@ -101,7 +102,10 @@ const DEFINITIONS: &[Definition] = &[
     reported("session_authorization", "", Kind::ReadOnly),
     reported("standard_conforming_strings", "on", Kind::Only(&["on", "true"])),
     setting("statement_timeout", "0", Kind::Milliseconds),
+    // It only affects the order of rows that have none.
+    setting("synchronize_seqscans", "on", Kind::Bool),
     reported("TimeZone", "UTC", Kind::TimeZone),
+    setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
     setting("ledgerline.broadcast", "on", Kind::Bool),

@@ -3,8 +3,8 @@
 //! The segments hold a transaction's writes by statement number, and show or commit only the statements that they
 //! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Weak};
 
 use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
@@ -16,6 +16,9 @@ use sql::{Isolation, Parsed, TransactionMode};
 use crate::settings::Settings;
 use crate::temporary::drop_with_dependents;
 use crate::written::Written;
+
+/// The snapshots that a transaction offers to others until it ends.
+pub(crate) type Exports = parking_lot::Mutex<Vec<leader::Export>>;
 
 pub(crate) struct Savepoint {
     pub name: String,
@@ -46,6 +49,7 @@ pub(crate) struct Transaction {
     /// Under REPEATABLE READ, the first statement's snapshot.
     snapshot: Option<Snapshot>,
     has_read: bool,
+    exports: Arc<Exports>,
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
     writer: Option<leader::Transaction>,
     statements: Arc<AtomicU32>,
@@ -67,6 +71,7 @@ impl Transaction {
             dropped_at_commit: Vec::new(),
             snapshot: None,
             has_read: false,
+            exports: Arc::default(),
             writer: None,
             statements: Arc::default(),
         }
@@ -92,6 +97,28 @@ impl Transaction {
         self.isolation = mode.isolation.unwrap_or(self.isolation);
         self.read_only = mode.read_only.unwrap_or(self.read_only);
         Ok(())
+    }
+
+    /// `None` after a savepoint, where PostgreSQL exports no snapshot.
+    pub(crate) fn exports(&self) -> Option<Weak<Exports>> {
+        self.savepoints.is_empty().then(|| Arc::downgrade(&self.exports))
+    }
+
+    pub(crate) fn check_may_import(&self) -> Result<()> {
+        if self.has_read || !self.savepoints.is_empty() {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        if self.isolation != Isolation::RepeatableRead {
+            let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn import(&mut self, snapshot: Snapshot) {
+        self.snapshot = Some(snapshot);
+        self.has_read = true;
     }
 
     /// Makes the transaction known to the leader, if it is not yet.
@@ -184,6 +211,7 @@ impl Transaction {
         let made_its_storage = |change: &CatalogChange| match change {
             CatalogChange::Create(new, _) => has_same_storage(new),
             CatalogChange::Replace { old, new } => has_same_storage(new) && !has_same_storage(old),
+            CatalogChange::Repartition(change) => change.partitions.iter().map(|it| it.storage).eq(table.storages()),
             _ => false,
         };
         let earlier_changes = self.savepoints.last().map_or(0, |savepoint| savepoint.work.catalog.len());
@@ -234,6 +262,7 @@ impl Transaction {
         } else {
             self.writer.take();
             self.snapshot = None;
+            self.exports.lock().clear();
         }
         self.has_failed = true;
     }

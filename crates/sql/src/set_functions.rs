@@ -32,6 +32,8 @@ pub(crate) fn has_defined_columns(name: &str) -> bool {
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
+        "pg_partition_ancestors" => Some(&["relid"]),
+        "pg_partition_tree" => Some(&["relid", "parentrelid", "isleaf", "level"]),
         "pg_get_keywords" => Some(&["word", "catcode", "barelabel", "catdesc", "baredesc"]),
         _ => match json_function(function)? {
             "array_elements" | "array_elements_text" => Some(&["value"]),

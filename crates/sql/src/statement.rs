@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
-use model::{Type, Value};
+use model::{SqlError, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{CopyIn, Query};
 
@@ -22,11 +22,11 @@ pub enum Statement {
         tag: &'static str,
         changes: Vec<CatalogChange>,
     },
+    Reorganize(Box<Reorganize>),
     Explain {
         statement: Box<Statement>,
         analyze: bool,
-        costs: bool,
-        rules: bool,
+        style: ExplainStyle,
     },
     Analyze(Vec<Arc<Table>>),
     Vacuum(Vec<Arc<Table>>),
@@ -42,6 +42,8 @@ pub enum Statement {
         mode: TransactionMode,
     },
     SetTransaction(TransactionMode),
+    /// `SET TRANSACTION SNAPSHOT`, with the name that `pg_export_snapshot` gave.
+    ImportSnapshot(String),
     Commit,
     Rollback,
     Savepoint(String),
@@ -58,6 +60,8 @@ pub enum Statement {
     /// No name means all.
     Show(Option<String>),
     DiscardAll,
+    /// There is no LISTEN for it to undo. Connection pools send it.
+    Unlisten,
     Declare {
         cursor: String,
         query: Query,
@@ -93,6 +97,16 @@ impl Statement {
     }
 }
 
+/// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
+#[derive(Clone, Debug)]
+pub struct Reorganize {
+    pub tag: &'static str,
+    pub changes: Vec<CatalogChange>,
+    /// Each query counts rows that forbid the change, which then fails with this error.
+    pub violations: Vec<(Query, SqlError)>,
+    pub moves: Option<Write>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Write {
     pub verb: WriteVerb,
@@ -111,6 +125,13 @@ pub enum WriteVerb {
     Delete,
     CreateTableAs,
     CopyIn(Box<CopyIn>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ExplainStyle {
+    pub costs: bool,
+    pub rules: bool,
+    pub is_json: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

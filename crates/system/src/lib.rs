@@ -10,6 +10,7 @@
 //!
 //! Invariant: all that one statement reads here is of one catalog: its snapshot's, with its transaction's own changes.
 
+mod extents;
 mod function;
 mod information_schema;
 mod listing;
@@ -21,13 +22,14 @@ mod row_types;
 mod snapshot;
 mod value;
 
+pub use extents::{Extent, Extents, Measure};
 pub use function::{Args, Function, function};
 pub use listing::Listing;
 pub use module::Module;
 pub use registry::Registry;
 pub use relation::{Relation, batches};
 pub use snapshot::{Asker, Snapshot};
-pub use value::{IntoValue, NULL, array};
+pub use value::{IntoValue, NULL, any_array, array};
 
 /// For [`relation!`].
 #[doc(hidden)]

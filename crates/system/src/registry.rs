@@ -4,6 +4,7 @@ use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, Sy
 use model::catalog::QualifiedName;
 use model::{ObjectId, Result, SqlError, Value};
 
+use crate::extents::{self, Measure};
 use crate::module::{functions, relations};
 use crate::{Function, Listing, Module, Snapshot, information_schema, pg_catalog};
 
@@ -45,7 +46,7 @@ impl<Live> Registry<Live> {
     }
 }
 
-impl<Live: Send + Sync> System for Registry<Live> {
+impl<Live: Measure + Send + Sync> System for Registry<Live> {
     fn relation(&self, name: &QualifiedName) -> Option<&'static Heading> {
         let mut headings = self.snapshot.listing.headings.iter().copied();
         headings.find(|heading| heading.name == name.name && heading.schema == name.schema)
@@ -68,8 +69,15 @@ impl<Live: Send + Sync> System for Registry<Live> {
     }
 
     fn scan<'a>(&'a self, id: ObjectId, request: &'a Request) -> Pending<'a, Batches<'a>> {
-        let own =
-            relations(own_modules()).find(|own| own.heading.id == id).map(|own| (own.scan)(&self.snapshot, request));
+        let own = relations(own_modules()).find(|own| own.heading.id == id).map(|own| -> Pending<_> {
+            Box::pin(async move {
+                if self.snapshot.extents.get().is_none() && extents::are_shown(&own.heading, request) {
+                    let measured = self.live.extents().await?;
+                    self.snapshot.extents.get_or_init(|| measured);
+                }
+                (own.scan)(&self.snapshot, request).await
+            })
+        });
         let live = || Some((relations(self.modules).find(|live| live.heading.id == id)?.scan)(&self.live, request));
         let missing = || Box::pin(std::future::ready(Err(SqlError::internal("no such system relation")))) as _;
         own.or_else(live).unwrap_or_else(missing)

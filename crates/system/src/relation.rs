@@ -13,7 +13,7 @@ pub struct Relation<State> {
 /// Declares a [`Relation`]: its name and oid, the items that its rows stand for, and each column's type and formula.
 ///
 /// The items are an iterator, whose making may `.await` and use `?`. The pattern is given a reference
-/// to each. A formula gives any [`crate::IntoValue`].
+/// to each. A formula gives any [`crate::IntoValue`]. A second parameter is given the scan's [`Request`].
 ///
 /// ```
 /// # use ledgerline_system::{Relation, Snapshot, relation};
@@ -26,7 +26,7 @@ pub struct Relation<State> {
 /// ```
 #[macro_export]
 macro_rules! relation {
-    ($schema:ident.$name:ident($oid:literal), |$state:pat_param| for $item:pat in $items:expr => {
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| for $item:pat in $items:expr => {
         $($column:ident: $ty:ident$(($of:expr))? = $formula:expr,)+
     }) => {{
         #[allow(non_camel_case_types)]
@@ -45,6 +45,7 @@ macro_rules! relation {
                 columns: COLUMNS,
             },
             scan: |$state, request| {
+                $(let $request = request;)?
                 Box::pin(async move {
                     Ok($crate::batches(COLUMNS, request, $items, move |item, position| {
                         let $item = item;

@@ -8,6 +8,7 @@ use model::catalog::{
 };
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
+use crate::extents::{Extent, Extents};
 use crate::listing::SCHEMAS;
 use crate::{Listing, array};
 
@@ -19,6 +20,8 @@ pub struct Asker {
     pub search_path: Vec<String>,
     pub temp_schema: String,
     pub time_zone: String,
+    /// When its transaction began, in microseconds since 1970.
+    pub now: i64,
 }
 
 /// The catalog as one statement sees it.
@@ -26,6 +29,8 @@ pub struct Snapshot {
     pub catalog: Catalog,
     pub asker: Asker,
     pub(crate) listing: &'static Listing,
+    /// It is filled in before the first scan that shows any.
+    pub(crate) extents: OnceLock<Extents>,
     /// The table of each constraint, worked out when first needed.
     constrained: OnceLock<HashMap<ObjectId, ObjectId>>,
     /// The same for each index.
@@ -34,7 +39,18 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn new(catalog: Catalog, asker: Asker, listing: &'static Listing) -> Self {
-        Self { catalog, asker, listing, constrained: OnceLock::new(), indexed: OnceLock::new() }
+        Self {
+            catalog,
+            asker,
+            listing,
+            extents: OnceLock::new(),
+            constrained: OnceLock::new(),
+            indexed: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn extent(&self, table: ObjectId) -> Option<Extent> {
+        self.extents.get()?.get(&table).copied()
     }
 
     pub(crate) fn schemas(&self) -> impl Iterator<Item = (&str, ObjectId)> {

@@ -13,10 +13,10 @@ use crate::resumption::{Cursor, ROWS, assert_each_row_once, loaded_cluster};
 
 const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
 /// Several times as long as a leader takes to raise the horizon, or to look for orphaned temporary tables.
-const TIDYING: Duration = Duration::from_secs(5);
+pub const TIDYING: Duration = Duration::from_secs(5);
 
 /// The leader's host, and then the standbys'.
-fn coordinators(status: &Status) -> [String; 3] {
+pub fn coordinators(status: &Status) -> [String; 3] {
     let standbys = status.select(|process| process.role == Role::Standby).0;
     [status.one(Role::Coordinator), &standbys[0], &standbys[1]].map(|process| process.host.clone())
 }

@@ -14,7 +14,12 @@ mod datetime;
 mod decimal;
 mod fields;
 mod formatting;
-mod json;
+mod identifiers;
+mod json_access;
+mod json_arguments;
+mod json_build;
+mod json_change;
+mod json_expand;
 mod like;
 mod math;
 pub(crate) mod moments;
@@ -52,10 +57,11 @@ const FAMILIES: &[&[Overload]] = &[
     decimal::FUNCTIONS,
     fields::FUNCTIONS,
     formatting::FUNCTIONS,
-    json::access::FUNCTIONS,
-    json::build::FUNCTIONS,
-    json::change::FUNCTIONS,
-    json::expand::FUNCTIONS,
+    identifiers::FUNCTIONS,
+    json_access::FUNCTIONS,
+    json_build::FUNCTIONS,
+    json_change::FUNCTIONS,
+    json_expand::FUNCTIONS,
     like::FUNCTIONS,
     math::FUNCTIONS,
     moments::FUNCTIONS,
@@ -320,9 +326,9 @@ pub fn has_function(name: &str) -> bool {
 
 /// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
 pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
-    const PREFIXES: &str = "array_fill array_to_ts json_populate_ jsonb_populate_ json_to_ts jsonb_to_ts jsonb_path_ xml to_ts ts_ txid_ pg_advisory pg_sleep_";
-    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit hashtext lastval \
-        nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr";
+    const PREFIXES: &str = "array_fill array_to_ts json_populate_ jsonb_populate_ json_to_ts jsonb_to_ts jsonb_path_ xml to_ts ts_ txid_ pg_sleep_";
+    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit lastval \
+        nextval normalize set_bit setseed setval sind tand timeofday to_ascii unistr";
     match (name, types) {
         ("@?" | "@@", [Type::Jsonb, _]) => true,
         ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,

@@ -181,7 +181,7 @@ impl Session {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
         }
-        Ok(())
+        if matches!(statement, Some(Statement::Rollback)) { Ok(()) } else { self.advisory.check_are_held() }
     }
 
     async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
@@ -226,6 +226,7 @@ impl Session {
             Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
@@ -240,8 +241,9 @@ impl Session {
     async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
-        let transaction = self.open_transaction();
+        let transaction = self.transaction.as_mut().expect("a statement has begun");
         let writer = transaction.writer().await?;
+        self.advisory.pair_with(writer).await?;
         for &(object, mode) in locks {
             if !writer.lock(object, mode, patience).await? {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
@@ -295,6 +297,7 @@ impl Session {
             search_path: self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema),
             temp_schema: self.temp_schema.clone(),
             time_zone: self.settings.text("timezone").to_owned(),
+            now: self.context.transaction_start,
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
@@ -302,7 +305,9 @@ impl Session {
             StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
         let is_in_block = self.transaction.as_ref().is_some_and(|transaction| transaction.is_explicit);
         let layout_change = (!is_in_block).then(|| self.layout_change.clone());
-        let live = Live { settings, watcher, database: self.database.clone(), layout_change };
+        let exports = self.transaction.as_ref().and_then(Transaction::exports);
+        let dispatcher = self.warehouse.dispatcher.clone();
+        let live = Live { settings, watcher, database: self.database.clone(), layout_change, exports, dispatcher };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 

@@ -5,12 +5,16 @@
 //! | `execute` | parses a statement, takes its snapshot, binds it and takes its locks |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `commit` | ends the transaction |
 
+mod advisory_calls;
 mod commit;
 mod environment;
 mod execute;
+mod explain;
 mod file_log;
+mod reorganize;
 mod statements;
 
 use std::collections::HashMap;
@@ -26,6 +30,7 @@ use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
 pub use self::statements::{Outcome, Tag};
+use crate::advisory::AdvisoryLocks;
 use crate::login::Login;
 use crate::settings::Settings;
 use crate::system_views::layout::PendingLayoutChange;
@@ -54,6 +59,7 @@ pub struct Session {
     assignments: Assignments,
     layout_change: PendingLayoutChange,
     transaction: Option<Transaction>,
+    advisory: AdvisoryLocks,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
@@ -124,6 +130,7 @@ impl Session {
             assignments: Assignments::default(),
             layout_change: PendingLayoutChange::default(),
             transaction: None,
+            advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),
             cursors: HashMap::new(),
             notices: Vec::new(),
@@ -256,6 +263,7 @@ impl Session {
     /// Rolls back whatever is open, and drops the session's temporary tables.
     pub async fn close(mut self) {
         self.roll_back();
+        self.advisory.unlock_all();
         if let Err(error) = self.drop_temp_tables().await {
             tracing::info!(%error, "temporary tables are left for the leader to drop");
         }

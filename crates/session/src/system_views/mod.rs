@@ -5,19 +5,22 @@
 //!
 //! Invariant: a role sees what a session is doing, or stops it, only if PostgreSQL's rules would allow that.
 
+pub(crate) mod advisory_functions;
 mod cluster;
 pub(crate) mod layout;
 pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
 mod sizes;
+mod snapshots;
+mod statistics;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use dispatch::ReadView;
+use dispatch::{Dispatcher, ReadView};
 use memory::Global;
 use model::{ObjectId, RoleId};
 use monitor::{Monitor, SessionStatus, TableSize};
@@ -30,6 +33,7 @@ use self::pg_settings::StatementSettings;
 use self::queries::QUERIES;
 use self::sessions::SESSIONS;
 use self::sizes::SIZES;
+use crate::transaction::Exports;
 
 /// What the formulas of these relations and functions read. Each statement has its own.
 pub(crate) struct Live {
@@ -38,9 +42,22 @@ pub(crate) struct Live {
     pub database: String,
     /// `None` inside a transaction block, where a savepoint could not undo a change.
     pub layout_change: Option<PendingLayoutChange>,
+    /// `None` after a savepoint.
+    pub exports: Option<Weak<Exports>>,
+    pub dispatcher: Arc<Dispatcher>,
 }
 
-pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES, LAYOUT];
+pub(crate) const MODULES: &[Module<Live>] = &[
+    pg_settings::MODULE,
+    SESSIONS,
+    QUERIES,
+    CLUSTER,
+    SIZES,
+    LAYOUT,
+    advisory_functions::MODULE,
+    snapshots::MODULE,
+    statistics::MODULE,
+];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
 

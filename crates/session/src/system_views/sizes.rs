@@ -4,15 +4,18 @@
 //! As in PostgreSQL anyone may know it, but only those who may read a table are told of its rows.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use expr::system::Pending;
 use model::catalog::{DATABASE, Distribution, Privileges, Table};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
-use system::{Args, Function, IntoValue, Module, function, relation};
+use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, function, relation};
 
 use super::{LISTING, Live, Watcher, skew};
 
+/// `pg_class` can be read while a segment is down. After so long, it says that the sizes are unknown.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
 pub(crate) const SIZES: Module<Live> = Module {
@@ -54,10 +57,13 @@ fn measure(live: &Live) -> Pending<'_, ()> {
 
 /// NULL if there is no such relation. Views and the system's relations store nothing.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
-    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.id)?.total.bytes);
-    match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
-        Some(table) => Ok(size(table).into_value()),
-        None => Ok(zero_if_exists(live, args.object(0))),
+    // As in PostgreSQL, the bytes of a partitioned table are its partitions', so that a sum counts them once.
+    let id = args.object(0);
+    let is_partitioned =
+        live.watcher.view.catalog.root_table(id).is_some_and(|it| it.id == id && it.partitioning.is_declared());
+    match live.watcher.sizes.get().and_then(|sizes| sizes.get(&id)).filter(|_| !is_partitioned) {
+        Some(size) => Ok(size.total.bytes.into_value()),
+        None => Ok(zero_if_exists(live, id)),
     }
 }
 
@@ -91,7 +97,23 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
         }
         _ => return Err(SqlError::unsupported("the size of another database")),
     }
-    Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
+    let total = |sizes: &HashMap<_, TableSize>| {
+        live.watcher.view.catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
+    };
+    Ok(live.watcher.sizes.get().map(total).into_value())
+}
+
+impl Measure for Live {
+    fn extents(&self) -> Pending<'_, Extents> {
+        let extent = |(table, TableSize { total, .. }): (&Table, TableSize)| {
+            let [rows, deleted_rows] = [total.rows, total.deleted_rows].map(|rows| rows / copies_of(table));
+            (table.id, Extent { rows, deleted_rows, bytes: total.bytes })
+        };
+        Box::pin(async move {
+            let tables = tokio::time::timeout(CATALOG_PATIENCE, self.watcher.tables()).await;
+            Ok(tables.ok().and_then(Result::ok).unwrap_or_default().into_iter().map(extent).collect())
+        })
+    }
 }
 
 impl Watcher {

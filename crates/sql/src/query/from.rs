@@ -8,6 +8,7 @@ use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
+use crate::relation::without_partitions;
 use crate::scope::{Clause, Field, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::set_functions::{column_names, has_defined_columns, returns_set};
 use crate::syntax::ast;
@@ -53,7 +54,16 @@ impl Binder<'_> {
         let alias = item.alias.as_ref();
         let start = self.recorded_so_far();
         let (mut plan, source) = match &item.source {
-            ast::FromSource::Named { name, .. } => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
+            ast::FromSource::Named { name, only } => {
+                let (mut plan, source) = self.read_named(name, alias.map(|alias| alias.name.as_str()))?;
+                if *only
+                    && let Logical::Scan(scan) = &mut plan
+                    && source.name.iter().eq([&scan.table.name.schema, &scan.table.name.name])
+                {
+                    scan.table = without_partitions(&scan.table);
+                }
+                (plan, source)
+            }
             ast::FromSource::Function { name, args, with_ordinality, definitions } => {
                 self.table_function(name, args, *with_ordinality, definitions, alias)?
             }

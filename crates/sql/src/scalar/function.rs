@@ -56,6 +56,11 @@ impl Binder<'_> {
         }
         match (name, call.args.as_slice()) {
             ("overlaps", [start1, end1, start2, end2]) => self.overlaps([start1, end1], [start2, end2]),
+            // They look through domains, of which there are none.
+            ("information_schema._pg_truetypid" | "information_schema._pg_truetypmod", [attribute, ty]) => {
+                let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
+                self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
+            }
             ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
@@ -179,6 +184,11 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
+        self.any_function(name, args)
+    }
+
+    /// Also finds the functions that statements cannot name.
+    pub fn any_function(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => self.letter_cases.call(name, args),

@@ -1,18 +1,38 @@
 //! Schemas, tables, views and columns.
 
-use model::Type;
-use model::catalog::{Privileges, Relation, TableColumn, View};
+use model::catalog::{Privileges, Relation, View};
+use model::{Result, Type, Value};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
 use crate::pg_catalog::{expression, spell_type, type_name, view_definition};
 use crate::snapshot::columns;
-use crate::{Module, NULL, Snapshot, relation};
+use crate::{Args, Function, IntoValue, Module, NULL, Snapshot, function, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[CATALOG_NAME, CHARACTER_SETS, SCHEMATA, TABLES, VIEWS, VIEW_TABLE_USAGE, COLUMNS],
-    functions: &[],
+    functions: &[
+        of_type("information_schema._pg_char_max_length", |_, args| Ok(maximum_length(type_in(args)).into_value())),
+        of_type("information_schema._pg_char_octet_length", |_, args| Ok(octet_length(type_in(args)).into_value())),
+        of_type("information_schema._pg_numeric_precision", |_, args| Ok(digits(type_in(args)).precision.into_value())),
+        of_type("information_schema._pg_numeric_precision_radix", |_, args| {
+            Ok(digits(type_in(args)).radix.into_value())
+        }),
+        of_type("information_schema._pg_numeric_scale", |_, args| Ok(digits(type_in(args)).scale.into_value())),
+        of_type("information_schema._pg_datetime_precision", |_, args| {
+            Ok(second_digits(type_in(args), u8::try_from(args.int(1)).ok()).into_value())
+        }),
+    ],
 };
+
+/// A function of a type's oid and its modifier.
+const fn of_type(name: &'static str, formula: fn(&Snapshot, Args) -> Result<Value>) -> Function<Snapshot> {
+    function(name, &[Type::Oid, Type::Int4], Type::Int4, formula)
+}
+
+fn type_in(args: Args) -> Type {
+    Type::from_oid(args.object(0).0).map_or(Type::Unknown, |ty| ty.with_modifier(args.int(1) as i32))
+}
 
 const CATALOG_NAME: System = relation!(information_schema.information_schema_catalog_name(13001), |snapshot|
     for () in [()] => {
@@ -62,7 +82,7 @@ const TABLES: System = relation!(information_schema.tables(13004), |snapshot|
         user_defined_type_catalog: Name = NULL,
         user_defined_type_schema: Name = NULL,
         user_defined_type_name: Name = NULL,
-        is_insertable_into: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+        is_insertable_into: Varchar(None) = yes_or_no(relation.is_table_or_partition()),
         is_typed: Varchar(None) = "NO",
         commit_action: Varchar(None) = NULL,
     }
@@ -136,10 +156,10 @@ fn digits(ty: Type) -> Digits {
     }
 }
 
-fn second_digits(column: &TableColumn) -> Option<u8> {
-    match column.ty {
+fn second_digits(ty: Type, declared: Option<u8>) -> Option<u8> {
+    match ty {
         Type::Date => Some(0),
-        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => column.second_digits.or(Some(6)),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => declared.or(Some(6)),
         _ => None,
     }
 }
@@ -159,7 +179,7 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         numeric_precision: Int4 = digits(column.ty).precision,
         numeric_precision_radix: Int4 = digits(column.ty).radix,
         numeric_scale: Int4 = digits(column.ty).scale,
-        datetime_precision: Int4 = second_digits(column),
+        datetime_precision: Int4 = second_digits(column.ty, column.second_digits),
         interval_type: Varchar(None) = NULL,
         interval_precision: Int4 = NULL,
         character_set_catalog: Name = NULL,
@@ -189,6 +209,6 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         identity_cycle: Varchar(None) = "NO",
         is_generated: Varchar(None) = "NEVER",
         generation_expression: Varchar(None) = NULL,
-        is_updatable: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+        is_updatable: Varchar(None) = yes_or_no(relation.is_table_or_partition()),
     }
 );

@@ -11,6 +11,7 @@ type System = crate::Relation<Snapshot>;
 
 pub const DEFAULT_COLLATION: u32 = 100;
 pub const C_COLLATION: u32 = 950;
+const UNICODE_COLLATION: u32 = 12_340;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
 /// PostgreSQL's id for its B-trees, which are its own default.
 pub const INDEX_ACCESS_METHOD: u32 = 403;
@@ -65,14 +66,14 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
 );
 
 const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
-    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX")] => {
+    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8")] => {
         oid: Oid = id,
         collname: Name = name,
         collnamespace: Oid = PG_CATALOG.1,
         collowner: Oid = RoleId::BOOTSTRAP,
         collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else { 'c' },
         collisdeterministic: Bool = true,
-        collencoding: Int4 = -1,
+        collencoding: Int4 = if id == UNICODE_COLLATION { ENCODING.0 } else { -1 },
         collcollate: Text = (id != DEFAULT_COLLATION).then_some(name),
         collctype: Text = (id != DEFAULT_COLLATION).then_some(name),
         colliculocale: Text = NULL,

@@ -9,10 +9,12 @@ mod definitions;
 mod indexes;
 mod names;
 mod object_names;
+mod partitions;
 mod privileges;
 mod relations;
 mod roles;
 mod routines;
+mod server;
 mod types;
 
 pub(crate) use definitions::{check_clause, expression, view_definition};
@@ -27,10 +29,13 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     definitions::MODULE,
     indexes::MODULE,
     object_names::MODULE,
+    partitions::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,
     routines::MODULE,
+    server::ABSENT,
+    server::MODULE,
     types::MODULE,
 ];
 

@@ -6,6 +6,7 @@ use expr::quote_identifier;
 use model::catalog::{Privileges, QualifiedName, Relation, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
 
+use super::types::pseudo_type_named;
 use super::{in_signature, spell_type_with_oid};
 use crate::Snapshot;
 use crate::listing::{PG_CATALOG, Routine};
@@ -128,7 +129,7 @@ impl Snapshot {
                 (name, found)
             }
             Registry::Type => {
-                let built_in = sql::parse_type(text).map(Type::oid);
+                let built_in = pseudo_type_named(text).map_or_else(|| sql::parse_type(text).map(Type::oid), Ok);
                 return built_in.or_else(|error| self.find_row_type(text).map(RowType::oid).ok_or(error)).map(ObjectId);
             }
             Registry::Proc => (text.to_owned(), self.find_only_routine(text)?.map(|routine| routine.id)),

@@ -2,18 +2,19 @@
 
 use std::borrow::Cow;
 
-use expr::{Coercion, Expr};
 use model::catalog::{CheckConstraint, Distribution, Index, Relation, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
 use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
+use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::types::Traits;
+use crate::extents::Extent;
 use crate::listing::{as_users_view, is_table};
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
 use crate::snapshot::{checks, columns, is_temp_schema};
-use crate::{Module, NULL, Snapshot, array, relation};
+use crate::{Module, NULL, Snapshot, any_array, array, relation};
 
 type System = crate::Relation<Snapshot>;
 
@@ -59,14 +60,15 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relowner: Oid = snapshot.owner(relation.id()),
         relam: Oid = match relation {
             _ if index.is_some() => INDEX_ACCESS_METHOD,
-            Relation::Table(_) => TABLE_ACCESS_METHOD,
+            _ if is_partitioned(snapshot, relation) => NO_OID,
+            Relation::Table(_) | Relation::Partition(_) => TABLE_ACCESS_METHOD,
             Relation::View(_) => NO_OID,
         },
         relfilenode: Oid = NO_OID,
         reltablespace: Oid = NO_OID,
-        relpages: Int4 = 0,
-        // PostgreSQL's way to say that it does not know.
-        reltuples: Float4 = -1.0,
+        relpages: Int4 = snapshot.extent(relation.id()).filter(|_| index.is_none()).map_or(0, Extent::pages),
+        // -1 is PostgreSQL's way to say that it does not know.
+        reltuples: Float4 = snapshot.extent(relation.id()).map_or(-1.0, |extent| f64::from(extent.rows as f32)),
         relallvisible: Int4 = 0,
         reltoastrelid: Oid = NO_OID,
         relhasindex: Bool = index.is_none() && !relation.indexes().is_empty(),
@@ -76,27 +78,33 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             Some(table) if table.is_unlogged => 'u',
             _ => 'p',
         },
-        relkind: InternalChar = if index.is_some() { 'i' } else if is_table(relation) { 'r' } else { 'v' },
+        relkind: InternalChar = match index {
+            Some(_) => 'i',
+            None if is_partitioned(snapshot, relation) => 'p',
+            None if is_table(relation) => 'r',
+            None => 'v',
+        },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
             (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
+            (Relation::Partition(partition), None) => partition.columns.last().map_or(0, |last| last.number.0.into()),
             (Relation::View(view), None) => view.columns.len(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
         relhasrules: Bool = !is_table(relation),
         relhastriggers: Bool = false,
-        relhassubclass: Bool = false,
+        relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = true,
-        relreplident: InternalChar = if relation.as_table().is_some() && index.is_none() { 'd' } else { 'n' },
-        relispartition: Bool = false,
+        relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
+        relispartition: Bool = relation.as_partition().is_some(),
         relrewrite: Oid = NO_OID,
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
         relacl: ACL = snapshot.acl(relation.id()).filter(|_| index.is_none()),
         reloptions: TEXT_ARRAY = NULL,
-        relpartbound: NodeTree = NULL,
+        relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );
 
@@ -106,7 +114,8 @@ fn modifier(column: &TableColumn) -> i32 {
 
 /// A relation's columns, with a placeholder for each that was dropped, which has no type.
 fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, TableColumn>)> {
-    let count = relation.as_table().map_or(relation.columns().len() as u16, |table| table.next_column.0 - 1);
+    let last = relation.columns().last().map_or(0, |column| column.number.0);
+    let count = relation.as_table().map_or(last, |table| table.next_column.0 - 1);
     let mut live = relation.columns().iter().peekable();
     (1..=count).map(ColumnNumber).map(move |number| {
         let dropped = || TableColumn {
@@ -124,15 +133,7 @@ fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, T
 
 /// The text of an array that holds what older rows read as.
 fn missing_value(column: &TableColumn) -> Option<Value> {
-    let text_of = |value, ty| {
-        let cast = expr::coerce(Expr::Literal(value, ty), Type::Text, Coercion::Explicit).ok()?;
-        expr::evaluate_constant(&cast, &expr::Context::default()).ok()
-    };
-    let missing = Some(column.missing.clone()).filter(|missing| !missing.is_null())?;
-    match column.ty.array() {
-        Some(ty) => text_of(array(ty, [missing]), ty),
-        None => text_of(array(Type::TEXT_ARRAY, [text_of(missing, column.ty)?]), Type::TEXT_ARRAY),
-    }
+    any_array(column.ty, Some(column.missing.clone()).filter(|missing| !missing.is_null()))
 }
 
 pub(super) fn has_dropped_column(relation: &Relation, name: &str) -> bool {
@@ -164,8 +165,8 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attidentity: InternalChar = "",
         attgenerated: InternalChar = "",
         attisdropped: Bool = is_dropped(column),
-        attislocal: Bool = true,
-        attinhcount: Int4 = 0,
+        attislocal: Bool = relation.as_partition().is_none(),
+        attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
         attcollation: Oid = Traits::of(column.ty).collation,
         attacl: ACL = NULL,
         attoptions: TEXT_ARRAY = NULL,
@@ -294,7 +295,7 @@ const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
     }
 );
 
-/// Nothing is counted, so every count is unknown. Tools join to it to learn a table's size, if they can.
+/// Tools join to it to learn a table's size. Nothing else is counted.
 const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(12157), |snapshot|
     for table in snapshot.catalog.tables() => {
         relid: Oid = table.id,
@@ -308,8 +309,8 @@ const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(121
         n_tup_upd: Int8 = NULL,
         n_tup_del: Int8 = NULL,
         n_tup_hot_upd: Int8 = NULL,
-        n_live_tup: Int8 = NULL,
-        n_dead_tup: Int8 = NULL,
+        n_live_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.rows),
+        n_dead_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.deleted_rows),
         n_mod_since_analyze: Int8 = NULL,
         n_ins_since_vacuum: Int8 = NULL,
         last_vacuum: TimestampTz = NULL,
@@ -325,8 +326,8 @@ const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(121
 
 /// As in Greenplum 6 and 7.
 const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_policy(7142), |snapshot|
-    for table in snapshot.catalog.tables() => {
-        localoid: Oid = table.id,
+    for (id, table) in snapshot.catalog.relations().filter_map(|it| Some((it.id(), snapshot.catalog.root_table(it.id())?))) => {
+        localoid: Oid = *id,
         policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
         numsegments: Int4 = table.segments,
         distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),

@@ -21,7 +21,13 @@ pub const MODULE: Module<Snapshot> = Module {
 };
 
 /// No value has these types. They stand only in the signatures of functions.
-const PSEUDO_TYPES: [(u32, &str); 2] = [(2283, "anyelement"), (2281, "internal")];
+const PSEUDO_TYPES: [(u32, &str); 4] =
+    [(2283, "anyelement"), (2281, "internal"), (2279, "trigger"), (3838, "event_trigger")];
+
+pub(super) fn pseudo_type_named(text: &str) -> Option<u32> {
+    let name = text.strip_prefix("pg_catalog.").unwrap_or(text);
+    Some(PSEUDO_TYPES.into_iter().find(|(_, listed)| *listed == name)?.0)
+}
 
 /// A row of `pg_type`.
 struct Listed<'a> {

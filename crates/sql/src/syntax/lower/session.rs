@@ -75,6 +75,10 @@ pub(super) fn set(set: &raw::VariableSetStmt) -> Result<Statement> {
         VariableSetKind::VarSetMulti if name == "transaction" => {
             Statement::SetTransaction(transaction_mode(&set.args)?)
         }
+        VariableSetKind::VarSetMulti if name == "transaction snapshot" => {
+            refuse(local, "SET LOCAL TRANSACTION SNAPSHOT")?;
+            Statement::ImportSnapshot(value_text(set.args.first().ok_or_else(malformed)?)?)
+        }
         VariableSetKind::VarSetMulti if name == "session characteristics" => session_characteristics(&set.args)?,
         VariableSetKind::VarSetMulti => return Err(SqlError::unsupported(format!("SET {}", set.name))),
         VariableSetKind::VarSetCurrent => return Err(SqlError::unsupported("SET ... FROM CURRENT")),

@@ -8,6 +8,7 @@ use super::{
     Kind, Lowering, contents, items, kind, malformed, non_empty, options, relation_name, relation_names, required,
     string, strings, value_text,
 };
+use crate::ExplainStyle;
 use crate::command::{Command, Commented, Copy, CopyRows, OptionValue};
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
@@ -15,23 +16,24 @@ use crate::syntax::syntax_error;
 impl Lowering<'_> {
     pub(super) fn explain(&mut self, explain: &raw::ExplainStmt) -> Result<Command> {
         let mut analyze = false;
-        let mut costs = true;
-        let mut rules = false;
+        let mut style = ExplainStyle { costs: true, rules: false, is_json: false };
         for (name, value) in option_values(&explain.options)? {
             match (name.as_str(), &value) {
                 ("analyze", _) => analyze = value.boolean(&name)?,
-                ("costs", _) => costs = value.boolean(&name)?,
-                ("rules", _) => rules = value.boolean(&name)?,
+                ("costs", _) => style.costs = value.boolean(&name)?,
+                ("rules", _) => style.rules = value.boolean(&name)?,
                 ("verbose" | "buffers" | "timing" | "summary" | "settings" | "wal", _) => drop(value.boolean(&name)?),
-                ("format", OptionValue::One(format)) if format == "text" => {}
-                ("format", _) => return Err(SqlError::unsupported("EXPLAIN in any format but text")),
+                ("format", OptionValue::One(format)) if matches!(format.as_str(), "text" | "json") => {
+                    style.is_json = format == "json"
+                }
+                ("format", _) => return Err(SqlError::unsupported("EXPLAIN in any format but text and JSON")),
                 _ => return Err(syntax_error(format!("unrecognized EXPLAIN option \"{name}\""))),
             }
         }
         match self.command(required(&explain.query)?)? {
             Command::Execute { .. } => Err(SqlError::unsupported("EXPLAIN EXECUTE")),
             Command::Declare { .. } => Err(SqlError::unsupported("EXPLAIN DECLARE")),
-            command => Ok(Command::Explain { command: Box::new(command), analyze, costs, rules }),
+            command => Ok(Command::Explain { command: Box::new(command), analyze, style }),
         }
     }
 

@@ -5,11 +5,11 @@
 use model::Type::{Json, Jsonb, Text};
 use model::{Result, Type};
 
-use super::{document, node};
+use super::call::Row;
+use super::json_arguments::{document, node};
+use super::{ANY, Overload, WRITTEN, function, writer};
 use crate::array::{self, too_many_dimensions};
 use crate::context::Clock;
-use crate::functions::call::Row;
-use crate::functions::{ANY, Overload, WRITTEN, function, writer};
 use crate::json::{Kind, Member, Node, normal};
 use crate::value_formats::text;
 use crate::vector::cell::{Cell, Written};

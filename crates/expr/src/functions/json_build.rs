@@ -3,10 +3,10 @@
 use model::Type::{Bool, Json, Jsonb};
 use model::{Result, SqlError, Type};
 
-use super::texts;
+use super::call::Row;
+use super::json_arguments::texts;
+use super::{ANY, ANY_ARRAY, Overload, WRITTEN, writer};
 use crate::array::Elements;
-use crate::functions::call::Row;
-use crate::functions::{ANY, ANY_ARRAY, Overload, WRITTEN, writer};
 use crate::json::strings::quote;
 use crate::json::{List, normal};
 use crate::record::{self, ANY_RECORD};

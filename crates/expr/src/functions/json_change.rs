@@ -4,9 +4,9 @@ use hashbrown::HashSet;
 use model::Type::{Bool, Int4, Json, Jsonb, Text};
 use model::{Result, Type};
 
-use super::{document, node, texts};
-use crate::functions::call::Row;
-use crate::functions::{Overload, WRITTEN, writer};
+use super::call::Row;
+use super::json_arguments::{document, node, texts};
+use super::{Overload, WRITTEN, writer};
 use crate::json::edit::{self, Change};
 use crate::json::{Kind, Node};
 use crate::vector::cell::{Written, append};

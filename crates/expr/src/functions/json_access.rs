@@ -3,9 +3,9 @@
 use model::Type::{Bool, Int4, Json, Jsonb, Text};
 use model::{Result, Type};
 
-use super::{document, node, texts};
-use crate::functions::call::Row;
-use crate::functions::{Overload, WRITTEN, function, ok, writer};
+use super::call::Row;
+use super::json_arguments::{document, node, texts};
+use super::{Overload, WRITTEN, function, ok, writer};
 use crate::json::containment::contains;
 use crate::json::{Kind, Node, deeper, index_in};
 use crate::vector::cell::{Cell, Written, append};

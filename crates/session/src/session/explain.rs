@@ -1,0 +1,64 @@
+//! EXPLAIN, with or without running the statement.
+
+use std::time::{Duration, Instant};
+
+use dispatch::{Delivery, Field, Fields, ReadView, Rows};
+use model::{Result, RuleSet, SqlError, Type};
+use planner::{NodeActuals, Planned};
+use serde_json::json;
+use sql::{ExplainStyle, Statement, Write};
+
+use super::{Outcome, Session, Tag};
+
+type Actuals = std::collections::HashMap<plan::physical::NodeId, NodeActuals>;
+
+pub(super) fn fields(style: ExplainStyle) -> Fields {
+    let ty = if style.is_json { Type::Json } else { Type::Text };
+    [Field { name: "QUERY PLAN".to_owned(), ty, origin: None, row_type: None }].into()
+}
+
+impl Session {
+    pub(super) async fn explain(
+        &mut self,
+        statement: Statement,
+        analyze: bool,
+        style: ExplainStyle,
+        view: ReadView,
+    ) -> Result<Outcome> {
+        let started = Instant::now();
+        let finished = match statement {
+            Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
+                let dispatch = self.dispatch(query, view);
+                let (planned, _memory) = dispatch.plan(dispatch.options).await?;
+                return Ok(explanation(&planned, planned.fired, None, style));
+            }
+            Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
+            Statement::Write(write) => self.write(write, view).await?.1,
+            _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
+        };
+        let elapsed = started.elapsed();
+        let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
+        Ok(explanation(&finished.planned, fired, Some((&finished.actuals(), elapsed)), style))
+    }
+}
+
+fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duration)>, style: ExplainStyle) -> Outcome {
+    let (actuals, milliseconds) = run.map(|(actuals, elapsed)| (actuals, elapsed.as_micros() as f64 / 1e3)).unzip();
+    let lines = if style.is_json {
+        let mut query = json!({ "Plan": planner::explain_as_json(planned, style.costs, actuals) });
+        if style.rules {
+            query["Rules"] = json!(fired.to_string());
+        }
+        if let Some(milliseconds) = milliseconds {
+            query["Execution Time"] = json!(milliseconds);
+        }
+        vec![format!("{:#}", json!([query]))]
+    } else {
+        let mut lines = planner::explain(planned, style.costs, actuals);
+        lines.extend(style.rules.then(|| format!("Rules: {fired}")));
+        lines.extend(milliseconds.map(|milliseconds| format!("Execution Time: {milliseconds:.3} ms")));
+        lines
+    };
+    let rows = lines.into_iter().map(|line| vec![line]).collect();
+    Outcome::Rows(Rows::of_text(fields(style), rows), Tag::Plain("EXPLAIN"))
+}
