@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use admission::Demand;
 use coordinator::{Attestation, Changes, HeldLocks, ReadPreference};
-use model::catalog::{Role, Table};
+use model::catalog::{Position, Role, Sequence, Table};
 use model::{
     CommitNumber, CoordinatorId, HostId, LockMode, Lockable, ObjectId, RoleId, SegmentId, StorageId, Term, TxnId,
 };
@@ -15,6 +15,7 @@ use crate::exports::GetExport;
 use crate::lease_table::{LeaseId, LinkId, LiveLeases, SessionEntry};
 use crate::requests::*;
 use crate::row_counts::RowCountUpdate;
+use crate::sequences::{CounterOperation, SequenceRef};
 use crate::server::News;
 
 model::formats! {
@@ -26,6 +27,8 @@ model::formats! {
     struct IdCounts { 0 => storages: usize, 1 => objects: usize, 2 => roles: usize }
     struct FreshIds { 0 => storages: Vec<u64>, 1 => objects: Vec<ObjectId>, 2 => roles: Vec<RoleId> }
     struct Opened { 0 => link: LinkId, 1 => term: Term, 2 => queries_numbered: u64, 3 => news: Arc<News> }
+    enum SequenceRef { 0 => Committed(0 => id: ObjectId), 1 => Own(0 => sequence: Arc<Sequence>) }
+    enum CounterOperation { 0 => Advance(0 => count: u64), 1 => Set(0 => position: Position), 2 => Read }
 
     struct News {
         0 => is_halted: bool,
@@ -68,6 +71,7 @@ model::formats! {
     #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }
     #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }
     #[since(V2)] call Resolve { 0 => link: LinkId, 1 => txn: TxnId }
+    #[since(V2)] call Count { 0 => link: LinkId, 1 => sequence: SequenceRef, 2 => operation: CounterOperation }
     #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table> }
     #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table> }
     #[since(V2)] call ChangeLayout { 0 => link: LinkId, 1 => change: LayoutChange }

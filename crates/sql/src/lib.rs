@@ -12,8 +12,10 @@
 //! Invariant: whatever is accepted means what it means in PostgreSQL 15. Syntax that is parsed and not implemented
 //! gives 0A000, which is why syntax trees are taken apart without `..` wherever a field could change an answer.
 
+mod assertion;
 mod ast;
 mod binder;
+mod branches;
 mod column_names;
 mod command;
 mod copy;
@@ -23,6 +25,8 @@ mod environment;
 mod in_memory;
 mod keywords;
 mod letter_case;
+mod merge;
+mod on_conflict;
 mod partition_command;
 mod partitions;
 mod query;
@@ -32,6 +36,8 @@ mod relation;
 mod rights;
 mod scalar;
 mod scope;
+mod sequence_functions;
+mod sequence_uses;
 mod set_functions;
 mod statement;
 mod stored;
@@ -39,11 +45,14 @@ mod syntax;
 mod type_name;
 mod write;
 
+pub use assertion::Assertion;
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
-pub use statement::{ExplainStyle, Fetch, Isolation, Reorganize, Statement, TransactionMode, Write, WriteVerb};
+pub use statement::{
+    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
+};
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;

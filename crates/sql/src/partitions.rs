@@ -15,18 +15,6 @@ use crate::write::row_of;
 /// A statement that would lock more partitions than this locks their table instead.
 const MOST_LOCKED_PARTITIONS: usize = 100;
 
-/// A write's target, with only the partitions that its plan can change. The others are not locked, and may be dropped
-/// before it commits.
-pub(crate) fn written_table(plan: &Logical, target: Arc<Table>) -> Arc<Table> {
-    let mut written = Vec::new();
-    plan.visit(&mut |node| {
-        if let Logical::Insert { table, .. } | Logical::Delete { table, .. } = node {
-            written.extend((table.id == target.id).then(|| table.clone()));
-        }
-    });
-    written.into_iter().max_by_key(|table| table.storages().len()).unwrap_or(target)
-}
-
 /// Finds the value of each of a table's columns in a row of them all.
 pub(crate) fn by_number<'a>(table: &'a Table, values: &'a [Column]) -> impl Fn(ColumnNumber) -> Column + 'a {
     |number| values[table.columns.iter().position(|column| column.number == number).expect("keys are never dropped")]

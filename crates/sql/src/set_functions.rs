@@ -32,6 +32,7 @@ pub(crate) fn has_defined_columns(name: &str) -> bool {
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
+        "pg_options_to_table" => Some(&["option_name", "option_value"]),
         "pg_partition_ancestors" => Some(&["relid"]),
         "pg_partition_tree" => Some(&["relid", "parentrelid", "isleaf", "level"]),
         "pg_get_keywords" => Some(&["word", "catcode", "barelabel", "catdesc", "baredesc"]),

@@ -1,20 +1,38 @@
-//! Functions with which tools take a name apart, or make a lock's number of it.
+//! Functions with which tools take names and options apart, or make a lock's number of a name.
 
 use model::Type::{self, Bool, Int4, Text};
 use model::{Result, Value};
 
 use super::{Overload, function, ok};
-use crate::array_value;
+use crate::{array_elements, array_value};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("hashtext", &[Text], Int4, |r| ok(i64::from(hash(r.bytes(0)) as i32))).infallible(),
     function("parse_ident", &[Text, Bool], Type::TEXT_ARRAY, |r| {
-        let parts = parse_identifier(r.text(0), r.int_or(1, 1) != 0)?;
-        let Value::Bytes(array) = array_value(Type::TEXT_ARRAY, &parts) else { unreachable!("an array is bytes") };
-        ok(array)
+        ok(text_array(&parse_identifier(r.text(0), r.int_or(1, 1) != 0)?))
     })
     .optional(1),
+    function("(option_names)", &[Type::TEXT_ARRAY], Type::TEXT_ARRAY, |r| {
+        ok(options(r.bytes(0), |option| option.split('=').next()))
+    }),
+    function("(option_values)", &[Type::TEXT_ARRAY], Type::TEXT_ARRAY, |r| {
+        ok(options(r.bytes(0), |option| Some(option.split_once('=')?.1)))
+    }),
 ];
+
+fn text_array(elements: &[Value]) -> Vec<u8> {
+    let Value::Bytes(array) = array_value(Type::TEXT_ARRAY, elements) else { unreachable!("an array is bytes") };
+    array
+}
+
+/// A part of each `name=value` in an array.
+fn options(array: &[u8], part: fn(&str) -> Option<&str>) -> Vec<u8> {
+    let part_of = |option| match option {
+        Value::Text(option) => part(&option).map_or(Value::Null, |part| Value::Text(part.to_owned())),
+        _ => Value::Null,
+    };
+    text_array(&array_elements(array, Type::TEXT_ARRAY).map(part_of).collect::<Vec<_>>())
+}
 
 /// The dotted parts of a name. Unless `is_strict`, anything may follow it.
 fn parse_identifier(text: &str, is_strict: bool) -> Result<Vec<Value>> {

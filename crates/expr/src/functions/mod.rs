@@ -29,6 +29,7 @@ mod regex;
 mod regex_dialect;
 mod released;
 mod sample;
+mod sequences;
 mod string;
 mod submatch;
 mod unicode;
@@ -45,7 +46,7 @@ pub use self::formatting::quote_identifier;
 use crate::Expr;
 use crate::system::Signature;
 use crate::vector::Datum;
-use crate::vector::cell::{Cell, Written};
+use crate::vector::cell::{Cell, View, Written};
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
@@ -68,6 +69,7 @@ const FAMILIES: &[&[Overload]] = &[
     record::FUNCTIONS,
     regex::FUNCTIONS,
     sample::FUNCTIONS,
+    sequences::FUNCTIONS,
     string::FUNCTIONS,
     unicode::FUNCTIONS,
 ];
@@ -85,6 +87,8 @@ pub(crate) const ANY_ARRAY: Type = Type::Array(Element::ANY);
 pub(crate) enum Definition {
     Returns(Returner),
     Writes(Writer),
+    /// For a function that has no meaning for one row alone. It is given the number of rows, and sees to NULLs itself.
+    Batch(fn(&Call, &[View], usize) -> Result<ArrayRef>),
 }
 
 type Returner = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
@@ -327,8 +331,8 @@ pub fn has_function(name: &str) -> bool {
 /// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
 pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const PREFIXES: &str = "array_fill array_to_ts json_populate_ jsonb_populate_ json_to_ts jsonb_to_ts jsonb_path_ xml to_ts ts_ txid_ pg_sleep_";
-    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit lastval \
-        nextval normalize set_bit setseed setval sind tand timeofday to_ascii unistr";
+    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time get_bit \
+        normalize set_bit setseed sind tand timeofday to_ascii unistr";
     match (name, types) {
         ("@?" | "@@", [Type::Jsonb, _]) => true,
         ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,

@@ -1,4 +1,4 @@
-//! Schemas, tables, views and roles, as of one commit.
+//! Schemas, tables, views, sequences and roles, as of one commit.
 //!
 //! A [`Catalog`] is a persistent structure: cloning is free, so each snapshot keeps the version that it began
 //! with, and a transaction lays its own uncommitted changes over a clone.
@@ -10,10 +10,12 @@ mod access;
 mod comments;
 mod definition;
 mod format;
+mod keys;
 mod named_partitions;
 mod numbering;
 mod partitions;
 mod roles;
+mod sequences;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -21,10 +23,12 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
+pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 
 use imbl::OrdMap;
 
@@ -56,6 +60,10 @@ pub struct Table {
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
     pub indexes: Vec<Index>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub sequences: Vec<OwnedSequence>,
+    /// Whether no DISTRIBUTED clause has been given, so that a key which is added later may choose the distribution.
+    pub has_default_distribution: bool,
 }
 
 impl Table {
@@ -85,6 +93,7 @@ impl Table {
         partitions::require(indexed.all(exists), "an index needs a column that is gone")?;
         let key = self.partitioning.key_columns();
         partitions::require(key.iter().all(exists), "the partition key needs a column that is gone")?;
+        self.check_keys_include(&key)?;
         partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
@@ -108,6 +117,8 @@ pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
+    /// NOT VALID: the rows that were there when it was added have not been checked.
+    pub is_unvalidated: bool,
 }
 
 /// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
@@ -118,6 +129,7 @@ pub struct Index {
     pub columns: Vec<ColumnNumber>,
     /// Whether compaction keeps the table's rows in the order of these columns. At most one index of a table is.
     pub is_clustered: bool,
+    pub key: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -165,6 +177,7 @@ pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
     Partition(Arc<NamedPartition>),
+    Sequence(Arc<Sequence>),
 }
 
 impl Relation {
@@ -173,6 +186,7 @@ impl Relation {
             Relation::Table(table) => table.id,
             Relation::View(view) => view.id,
             Relation::Partition(partition) => partition.id,
+            Relation::Sequence(sequence) => sequence.id,
         }
     }
 
@@ -181,6 +195,7 @@ impl Relation {
             Relation::Table(table) => &table.name,
             Relation::View(view) => &view.name,
             Relation::Partition(partition) => &partition.name,
+            Relation::Sequence(sequence) => &sequence.name,
         }
     }
 
@@ -189,6 +204,7 @@ impl Relation {
             Relation::Table(table) => &table.columns,
             Relation::View(view) => &view.columns,
             Relation::Partition(partition) => &partition.columns,
+            Relation::Sequence(_) => &[],
         }
     }
 
@@ -223,7 +239,11 @@ impl Relation {
     }
 
     pub fn noun(&self) -> &'static str {
-        if self.is_table_or_partition() { "table" } else { "view" }
+        match self {
+            Relation::Table(_) | Relation::Partition(_) => "table",
+            Relation::View(_) => "view",
+            Relation::Sequence(_) => "sequence",
+        }
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
@@ -277,6 +297,8 @@ pub enum CatalogChange {
     },
     DropRole(RoleId),
     Comment(Subject, Option<Arc<str>>),
+    /// The leader commits these by themselves, outside any client's transaction.
+    SetCounter(Counter, Option<Position>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -290,6 +312,7 @@ pub struct Catalog {
     defaults: OrdMap<DefaultScope, Grants>,
     comments: OrdMap<Subject, Arc<str>>,
     newest: Newest,
+    counters: OrdMap<Counter, Position>,
 }
 
 impl Default for Catalog {
@@ -308,6 +331,7 @@ impl Default for Catalog {
             defaults: OrdMap::new(),
             comments: OrdMap::new(),
             newest: Newest::default(),
+            counters: OrdMap::new(),
         }
     }
 }
@@ -436,6 +460,7 @@ impl Catalog {
             CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => {
                 self.insert(new)?;
                 self.forget_orphaned_comments(new.id());
+                self.forget_unused_counters(old);
                 Ok(())
             }
             CatalogChange::Replace { .. } => Err(changed_meanwhile()),
@@ -454,6 +479,10 @@ impl Catalog {
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
+            CatalogChange::SetCounter(counter, position) => {
+                self.set_counter(*counter, *position);
+                Ok(())
+            }
         }
     }
 
@@ -471,6 +500,7 @@ impl Catalog {
             self.access.remove(&object);
             self.forget_orphaned_comments(object);
         }
+        self.forget_unused_counters(&dropped);
         let object = format!("{} {}", dropped.noun(), dropped.name().name);
         dependent.map_or(Ok(()), |view| Err(still_needed(&object, &view)))
     }

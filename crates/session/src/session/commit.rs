@@ -50,6 +50,13 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
+        if self.transaction.as_ref().is_some_and(|transaction| !transaction.work.unconfirmed.is_empty()) {
+            self.arm();
+            if let Err(error) = self.guard().run(Box::pin(self.confirm_keys())).await {
+                self.roll_back();
+                return Err(error);
+            }
+        }
         // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
         let may_commit = async {
             self.advisory.check_are_held()?;

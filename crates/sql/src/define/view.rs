@@ -49,7 +49,6 @@ impl Binder<'_> {
                 self.for_stored_text().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
-            Some(Relation::Table(_) | Relation::Partition(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;
                 let new = view(old.id);
@@ -61,6 +60,7 @@ impl Binder<'_> {
                 refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
+            Some(_) => return Err(wrong_kind(&name, "view")),
         }
         Ok(self.defined("CREATE VIEW"))
     }

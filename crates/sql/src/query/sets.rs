@@ -88,6 +88,10 @@ impl Binder<'_> {
                 ];
                 columns.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
             }
+            ("pg_options_to_table", [_]) => ["option_names", "option_values"]
+                .map(|part| self.elements_from(part, name, args.clone()))
+                .into_iter()
+                .collect(),
             ("pg_get_keywords", []) => {
                 let set = |(ty, values): (Type, Vec<Value>)| {
                     Ok(self.elements(Expr::Literal(expr::array_value(ty, &values), ty))?.1)

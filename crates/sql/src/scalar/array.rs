@@ -84,7 +84,14 @@ impl Binder<'_> {
     /// Each bound comes with the value that it has if it was left out.
     fn subscript(&mut self, function: &str, array: Expr, bounds: &[(Option<&ast::Expr>, i32)]) -> Result<Expr> {
         let mismatch = |message: String| SqlError::new(SqlState::DATATYPE_MISMATCH, message);
-        refuse(array.ty() == Type::Name, "a subscript of a name")?;
+        // `pg_dump` tells an array's type by the first byte of its name.
+        if let (Type::Name, [(Some(ast::Expr::Literal(ast::Literal::Number(index))), _)]) = (array.ty(), bounds)
+            && index == "0"
+        {
+            let text = expr::coerce(array, Type::Text, Coercion::Explicit)?;
+            return expr::coerce(text, Type::InternalChar, Coercion::Explicit);
+        }
+        refuse(array.ty() == Type::Name, "a subscript of a name, other than 0,")?;
         if array.ty().element().is_none() {
             let ty = array.ty();
             return Err(mismatch(format!("cannot subscript type {ty} because it does not support subscripting")));

@@ -9,6 +9,7 @@ use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
 use crate::refusal::refuse;
+use crate::sequence_uses::uses_sequence;
 use crate::set_functions::{has_defined_columns, returns_set};
 use crate::syntax::ast::{self, Call};
 use crate::type_name;
@@ -176,10 +177,11 @@ impl Binder<'_> {
             {
                 return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
             }
+            ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             _ => {}
         }
         if !expr::has_function(name)
-            && args.iter().all(|arg| arg.columns().is_empty())
+            && args.iter().all(|arg| arg.columns().is_empty() && !uses_sequence(arg))
             && let Some(value) = self.session_function(name, &args)?
         {
             return Ok(value);

@@ -6,6 +6,8 @@ use crate::partition_command::PartitionBy;
 #[derive(Default)]
 pub(super) struct Extensions {
     pub distribution: Option<DistributedBy>,
+    /// Present if ALTER TABLE sets the distribution or REORGANIZE.
+    pub reorganize: Option<bool>,
     pub partition_by: Option<PartitionBy>,
     pub rejects: Option<RejectClause>,
 }

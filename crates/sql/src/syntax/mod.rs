@@ -8,6 +8,7 @@
 
 mod extension_clauses;
 mod extensions;
+mod labels;
 mod long_lists;
 mod lower;
 mod partition_clauses;
@@ -47,6 +48,7 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
 }
 
 fn parse_statement(text: Text) -> Result<Command> {
+    let text = labels::as_alter_table(&text)?.unwrap_or(text);
     match partition_clauses::alter_table(&text) {
         Some(Ok(command)) => Ok(command),
         // A column may be called `partition`.

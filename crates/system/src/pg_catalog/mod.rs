@@ -4,8 +4,10 @@
 
 mod absent;
 mod comments;
+mod constraints;
 mod database;
 mod definitions;
+mod dump;
 mod indexes;
 mod names;
 mod object_names;
@@ -14,10 +16,12 @@ mod privileges;
 mod relations;
 mod roles;
 mod routines;
+mod sequences;
 mod server;
 mod types;
 
-pub(crate) use definitions::{check_clause, expression, view_definition};
+pub(crate) use constraints::{check_clause, referenced_key};
+pub(crate) use definitions::{expression, view_definition};
 pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
 
 use crate::{Module, Snapshot};
@@ -25,8 +29,10 @@ use crate::{Module, Snapshot};
 pub(crate) const MODULES: &[Module<Snapshot>] = &[
     absent::MODULE,
     comments::MODULE,
+    constraints::MODULE,
     database::MODULE,
     definitions::MODULE,
+    dump::MODULE,
     indexes::MODULE,
     object_names::MODULE,
     partitions::MODULE,
@@ -34,6 +40,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     relations::MODULE,
     roles::MODULE,
     routines::MODULE,
+    sequences::MODULE,
     server::ABSENT,
     server::MODULE,
     types::MODULE,

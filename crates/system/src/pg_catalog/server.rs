@@ -1,6 +1,6 @@
 //! What administrators' tools ask about the server itself.
 
-use model::{Interval, SqlError, SqlState, Type, Value};
+use model::{Interval, Registry, SqlError, SqlState, Type, Value};
 
 use crate::relation::empty_relations;
 use crate::{Module, Snapshot, function, relation};
@@ -34,15 +34,38 @@ pub const ABSENT: Module<Snapshot> = Module {
         pg_catalog.pg_prepared_xacts(12090) {
             transaction: Xid, gid: Text, prepared: TimestampTz, owner: Name, database: Name,
         }
-        pg_catalog.pg_seclabel(3596) {
-            objoid: Oid, classoid: Oid, objsubid: Int4, provider: Text, label: Text,
-        }
         pg_catalog.pg_shseclabel(3592) {
             objoid: Oid, classoid: Oid, provider: Text, label: Text,
         }
-        pg_catalog.pg_seclabels(12099) {
-            objoid: Oid, classoid: Oid, objsubid: Int4, objtype: Text, objnamespace: Oid, objname: Text, provider: Text,
-            label: Text,
+        pg_catalog.pg_init_privs(3394) {
+            objoid: Oid, classoid: Oid, objsubid: Int4, privtype: InternalChar, initprivs: ACL,
+        }
+        pg_catalog.pg_largeobject_metadata(2995) {
+            oid: Oid, lomowner: Oid, lomacl: ACL,
+        }
+        pg_catalog.pg_transform(3576) {
+            oid: Oid, trftype: Oid, trflang: Oid, trffromsql: Reg(Registry::Proc), trftosql: Reg(Registry::Proc),
+        }
+        pg_catalog.pg_amop(2602) {
+            oid: Oid, amopfamily: Oid, amoplefttype: Oid, amoprighttype: Oid, amopstrategy: Int2,
+            amoppurpose: InternalChar, amopopr: Oid, amopmethod: Oid, amopsortfamily: Oid,
+        }
+        pg_catalog.pg_amproc(2603) {
+            oid: Oid, amprocfamily: Oid, amproclefttype: Oid, amprocrighttype: Oid, amprocnum: Int2,
+            amproc: Reg(Registry::Proc),
+        }
+        pg_catalog.pg_ts_config(3602) {
+            oid: Oid, cfgname: Name, cfgnamespace: Oid, cfgowner: Oid, cfgparser: Oid,
+        }
+        pg_catalog.pg_ts_dict(3600) {
+            oid: Oid, dictname: Name, dictnamespace: Oid, dictowner: Oid, dicttemplate: Oid, dictinitoption: Text,
+        }
+        pg_catalog.pg_ts_parser(3601) {
+            oid: Oid, prsname: Name, prsnamespace: Oid, prsstart: Reg(Registry::Proc), prstoken: Reg(Registry::Proc),
+            prsend: Reg(Registry::Proc), prsheadline: Reg(Registry::Proc), prslextype: Reg(Registry::Proc),
+        }
+        pg_catalog.pg_ts_template(3764) {
+            oid: Oid, tmplname: Name, tmplnamespace: Oid, tmplinit: Reg(Registry::Proc), tmpllexize: Reg(Registry::Proc),
         }
     },
     functions: &[],

@@ -79,3 +79,14 @@ SELECT CASE WHEN (SELECT count(extname) FROM pg_extension WHERE extname = 'bdr')
             WHEN (SELECT count(*) FROM pg_replication_slots) > 0 THEN 'log' END;
 SELECT CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() ELSE false END;
 SELECT pg_is_wal_replay_paused();
+
+-- pg_dump.
+SELECT * FROM pg_options_to_table('{a=1,b,c=x=y}');
+SELECT * FROM pg_options_to_table(NULL);
+SELECT typname[0] FROM pg_type WHERE oid IN (23, 1007) ORDER BY oid;
+SELECT kind, acldefault(kind, 'pg_monitor'::regrole) FROM unnest('{c,d,f,l,n,r,s,T}'::"char"[]) kind ORDER BY 1;
+SELECT casttarget, castcontext FROM pg_cast WHERE castsource = 23 AND casttarget IN (16, 20, 21, 25, 701, 1082, 1700) ORDER BY 1;
+
+CREATE TABLE payload (body jsonb PRIMARY KEY);
+INSERT INTO payload VALUES ('{"a": 1.0}') RETURNING to_json(payload);
+INSERT INTO payload VALUES ('{"a": 1.00}');

@@ -26,7 +26,7 @@ use crate::binder::Binder;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
 use crate::syntax::Alteration;
-use crate::{Reorganize, Statement, Write};
+use crate::{Assertion, Reorganize, Statement, Write};
 
 /// A partitioned table, or a branch of one: whatever has partitions directly in it.
 #[derive(Clone)]
@@ -46,6 +46,7 @@ struct Parent {
 struct Edit {
     change: Repartition,
     violations: Vec<(Query, SqlError)>,
+    assertions: Vec<Assertion>,
     moves: Option<Write>,
 }
 
@@ -190,12 +191,12 @@ impl Binder<'_> {
 
     fn reorganized(&mut self, tag: &'static str, mut edit: Edit) -> Result<Statement> {
         self.apply_edit(&mut edit)?;
-        let Edit { violations, moves, .. } = edit;
-        if violations.is_empty() && moves.is_none() {
+        let Edit { violations, assertions, moves, .. } = edit;
+        if violations.is_empty() && assertions.is_empty() && moves.is_none() {
             return Ok(self.defined(tag));
         }
         let changes = std::mem::take(&mut self.changes);
-        Ok(Statement::Reorganize(Box::new(Reorganize { tag, changes, violations, moves })))
+        Ok(Statement::Reorganize(Box::new(Reorganize { tag, changes, violations, assertions, moves })))
     }
 
     /// Readies a parent to take a child with these bounds.

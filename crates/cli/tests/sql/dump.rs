@@ -1,0 +1,83 @@
+//! PostgreSQL's own `pg_dump` and `pg_restore`.
+
+use testbed::{Cluster, Postgres};
+
+use crate::{LEDGERLINE, REPOSITORY};
+
+async fn run(program: &str, arguments: &[&str]) -> String {
+    let output =
+        tokio::process::Command::new(program).args(arguments).output().await.expect("scripts/test installs it");
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !complaints.contains("warning"), "{program} {arguments:?}:\n{complaints}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn run_file(dsn: &str, file: &str) {
+    run("psql", &["-Xq", "-v", "ON_ERROR_STOP=on", "-f", file, dsn]).await;
+}
+
+/// The lines of a dump, in order of their text, since a table's rows have no order.
+async fn sorted_dump(dsn: &str, flags: &[&str]) -> Vec<String> {
+    let dump = run("pg_dump", &[flags, &[dsn]].concat()).await;
+    let is_statement = |line: &&str| !["--", "\\restrict", "\\unrestrict"].iter().any(|start| line.starts_with(start));
+    let mut lines: Vec<_> = dump.lines().filter(is_statement).map(str::to_owned).collect();
+    lines.sort();
+    lines
+}
+
+fn assert_same(one: &[String], other: &[String]) {
+    let only_in = |a: &[String], b: &[String]| a.iter().filter(|line| !b.contains(line)).cloned().collect::<Vec<_>>();
+    assert!(one == other, "{:#?}\nagainst {:#?}", only_in(one, other), only_in(other, one));
+}
+
+const ROLES: &str = "CREATE ROLE analysts; CREATE ROLE loader";
+
+async fn fill(dsn: &str) {
+    for file in ["freight.sql", "dumped.sql"] {
+        run_file(dsn, &format!("{REPOSITORY}/crates/cli/tests/sql/catalogs/{file}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dump_restores_everything_in_another_cluster_even_in_parallel() {
+    let (original, copy) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Cluster::start(LEDGERLINE, 4, 1));
+    fill(&original.dsn()).await;
+    let own = r#"
+        CREATE TABLE rate (lane text, "it's" date, price numeric, UNIQUE ("it's")) DISTRIBUTED BY ("it's");
+        CREATE TABLE lane (name text) DISTRIBUTED REPLICATED;
+        CREATE TABLE leg (id int, day date) DISTRIBUTED RANDOMLY PARTITION BY RANGE (id) (START (0) END (4) EVERY (2));
+        CREATE INDEX ON rate (lane);
+        INSERT INTO lane VALUES ('north');
+        INSERT INTO leg VALUES (1), (3)"#;
+    original.connect().await.run(own).await;
+    let folder = original.scratch("dump").display().to_string();
+    run("pg_dump", &["--format=directory", "--jobs=3", "--file", &folder, &original.dsn()]).await;
+    let session = copy.connect().await;
+    session.run(ROLES).await;
+    run("pg_restore", &["--jobs=3", "--exit-on-error", "--dbname", &copy.dsn(), &folder]).await;
+
+    assert_same(&sorted_dump(&original.dsn(), &[]).await, &sorted_dump(&copy.dsn(), &[]).await);
+    let distributions = "SELECT pg_get_table_distributedby(t) FROM unnest('{rate,lane,leg}'::regclass[]) t";
+    assert_eq!(
+        session.rows(distributions).await,
+        ["DISTRIBUTED BY (\"it's\")", "DISTRIBUTED REPLICATED", "DISTRIBUTED RANDOMLY"]
+    );
+    assert_eq!(session.value("INSERT INTO customer (name) VALUES ('next') RETURNING id").await, "3");
+    assert!(session.error("INSERT INTO booking (id, day) VALUES (1, '2024-01-05')").await.starts_with("23505"));
+    original.assert_nothing_panicked();
+    copy.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_database_comes_from_postgresql_and_goes_back_unchanged() {
+    let (cluster, before, after) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start(), Postgres::start());
+    fill(&before.dsn()).await;
+    let file = cluster.scratch("dump.sql").display().to_string();
+    for (from, to) in [(before.dsn(), cluster.dsn()), (cluster.dsn(), after.dsn())] {
+        run("pg_dump", &["--no-security-labels", "--no-table-access-method", "--file", &file, &from]).await;
+        run("psql", &["-Xc", ROLES, &to]).await;
+        run_file(&to, &file).await;
+    }
+    assert_same(&sorted_dump(&before.dsn(), &[]).await, &sorted_dump(&after.dsn(), &[]).await);
+    cluster.assert_nothing_panicked();
+}

@@ -1,0 +1,98 @@
+//! What `pg_dump` asks for and few others do.
+
+use expr::{Coercion, Expr};
+use model::catalog::{Grants, ObjectClass, Relation, Table};
+use model::oids::TYPES;
+use model::{Result, RoleId, SqlError, Type, Value};
+
+use super::NO_OID;
+use super::definitions::distributed_by;
+use super::relations::PG_CLASS;
+use crate::{Args, Module, Snapshot, array, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+/// A table's one security label is its DISTRIBUTED clause. That is how a dump comes to have it.
+const PROVIDER: &str = "ledgerline";
+const FIRST_CAST: usize = 10_000;
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_SECLABEL, PG_SECLABELS, PG_CAST],
+    functions: &[function("acldefault", &[Type::InternalChar, Type::Oid], Type::ACL, default_acl)],
+};
+
+/// Each table and partition, with the table whose distribution it has.
+fn distributed(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, &Table)> {
+    snapshot.catalog.relations().filter_map(|relation| Some((relation, &**snapshot.catalog.root_table(relation.id())?)))
+}
+
+const PG_SECLABEL: System = relation!(pg_catalog.pg_seclabel(3596), |snapshot|
+    for &(relation, root) in distributed(snapshot) => {
+        objoid: Oid = relation.id(),
+        classoid: Oid = PG_CLASS.heading.id,
+        objsubid: Int4 = 0,
+        provider: Text = PROVIDER,
+        label: Text = distributed_by(root),
+    }
+);
+
+const PG_SECLABELS: System = relation!(pg_catalog.pg_seclabels(12099), |snapshot|
+    for &(relation, root) in distributed(snapshot) => {
+        objoid: Oid = relation.id(),
+        classoid: Oid = PG_CLASS.heading.id,
+        objsubid: Int4 = 0,
+        objtype: Text = "table",
+        objnamespace: Oid = snapshot.schema_of(relation),
+        objname: Text = snapshot.spell_relation(relation),
+        provider: Text = PROVIDER,
+        label: Text = distributed_by(root),
+    }
+);
+
+/// Each has its `castcontext`. As in PostgreSQL, those that merely write or read a value's text are not listed.
+fn casts() -> Vec<(Type, Type, char)> {
+    let is_string = |ty| matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name);
+    let types = || {
+        TYPES.iter().map(|known| known.ty).filter(|ty| !matches!(ty, Type::Unknown | Type::AnyArray | Type::Record(_)))
+    };
+    let cast = |(source, target): (Type, Type)| {
+        let contexts = [(Coercion::Implicit, 'i'), (Coercion::Assignment, 'a'), (Coercion::Explicit, 'e')];
+        let context = contexts.into_iter().find(|(how, _)| expr::coerce(Expr::null(source), target, *how).is_ok())?.1;
+        (source != target && (is_string(source) == is_string(target) || context == 'i'))
+            .then_some((source, target, context))
+    };
+    types().flat_map(|source| types().map(move |target| (source, target))).filter_map(cast).collect()
+}
+
+const PG_CAST: System = relation!(pg_catalog.pg_cast(2605), |_|
+    for &(number, (source, target, context)) in casts().into_iter().enumerate() => {
+        oid: Oid = FIRST_CAST + number,
+        castsource: Oid = source.oid(),
+        casttarget: Oid = target.oid(),
+        castfunc: Oid = NO_OID,
+        castcontext: InternalChar = context,
+        castmethod: InternalChar = 'f',
+    }
+);
+
+/// What an object of some kind is granted until somebody changes that.
+fn default_acl(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let (owner, roles) = (RoleId(args.object(1).0), snapshot.catalog.roles());
+    let of_class = |class| Grants::initial(class, owner).items(owner, roles);
+    // These kinds have one privilege each, which everybody holds.
+    let for_all = |letter: char| {
+        let name = Grants::spell(owner, roles);
+        vec![format!("={letter}/{name}"), format!("{name}={letter}/{name}")]
+    };
+    let items = match args.text(0) {
+        "d" => of_class(ObjectClass::Database),
+        "n" => of_class(ObjectClass::Schema),
+        "r" => of_class(ObjectClass::Relation),
+        "s" => of_class(ObjectClass::Sequence),
+        "f" => for_all('X'),
+        "l" | "T" => for_all('U'),
+        "c" => Vec::new(),
+        other => return Err(SqlError::unsupported(format!("acldefault of the kind \"{other}\""))),
+    };
+    Ok(array(Type::ACL, items))
+}
