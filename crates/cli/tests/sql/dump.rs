@@ -46,6 +46,7 @@ async fn a_dump_restores_everything_in_another_cluster_even_in_parallel() {
         CREATE TABLE rate (lane text, "it's" date, price numeric, UNIQUE ("it's")) DISTRIBUTED BY ("it's");
         CREATE TABLE lane (name text) DISTRIBUTED REPLICATED;
         CREATE TABLE leg (id int, day date) DISTRIBUTED RANDOMLY PARTITION BY RANGE (id) (START (0) END (4) EVERY (2));
+        ALTER TABLE booking ADD PRIMARY KEY (id, day);
         CREATE INDEX ON rate (lane);
         INSERT INTO lane VALUES ('north');
         INSERT INTO leg VALUES (1), (3)"#;

@@ -30,7 +30,7 @@ async def plans_come_as_json(pool):
 
     [explained] = json.loads(await pool.fetchval("EXPLAIN (FORMAT JSON, ANALYZE) SELECT * FROM event e WHERE id < 10"))
     [scan] = [node for node in nodes(explained["Plan"]) if node["Node Type"] == "Scan"]
-    assert (scan["Relation Name"], scan["Alias"], scan["Filter"], scan["Actual Rows"]) == ("event", "e", "id < 10", 10), scan
+    assert (scan["Relation Name"], scan["Alias"], scan["Filter"], scan["Actual Rows"]) == ("event", "e", "e.id < 10", 10), scan
     assert explained["Execution Time"] > 0 and explained["Plan"]["Total Cost"] >= 0 and explained["Plan"]["Plan Rows"] > 0
 
 

@@ -266,7 +266,7 @@ impl Binder<'_> {
     ) -> Result<Arc<Table>> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
         table.has_default_distribution = given.is_none() && version::allows(FormatVersion::V2);
-        self.note_hints(None, &table);
+        self.note_hints(None, &table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;

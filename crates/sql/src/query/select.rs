@@ -39,9 +39,18 @@ impl Binder<'_> {
             }
             binder.record_used_windows(select);
 
-            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, presences, .. } =
-                std::mem::take(binder.level());
-            binder.level().sources = sources;
+            let Level {
+                sources,
+                aggregates,
+                direct_arguments,
+                groupings,
+                merged_columns,
+                mut windows,
+                mut sets,
+                presences,
+                ..
+            } = std::mem::take(binder.level());
+            *binder.level() = Level { sources, merged_columns, ..Level::default() };
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();

@@ -222,6 +222,12 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let kind = if owned.identity.is_some() { 'i' } else { 'a' };
         found.push((class(owned.sequence), (own.0, own.1, owned.column.0), kind));
     }
+    // `pg_dump` puts a default after the sequences that it names.
+    for (column, default) in relation.columns().iter().filter_map(|column| Some((column, column.default.as_ref()?))) {
+        let address = (PG_ATTRDEF.heading.id, Some(ObjectId(default_id(relation.id(), column))), 0);
+        found.push((address, (own.0, own.1, column.number.0), 'a'));
+        found.extend(default.relations().map(|id| (address, class(id), 'n')));
+    }
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
         found.extend(view.query.relations().map(|id| (rule, class(id), 'n')));

@@ -1,7 +1,7 @@
 -- What a dump must carry, beyond freight.sql.
 CREATE TABLE customer (id serial PRIMARY KEY, name text NOT NULL, profile jsonb DEFAULT '{}', raw json);
 INSERT INTO customer (name, profile, raw) VALUES (E'tab\tand\nline', '{"b": [1.50], "a": "\n"}', ' {"a":1, "a":2}'), ('naïve', NULL, NULL);
-CREATE TABLE booking (id int, day date, customer int REFERENCES customer, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE booking (id int, day date, customer int REFERENCES customer) PARTITION BY RANGE (day);
 CREATE TABLE booking_jan PARTITION OF booking FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
 CREATE TABLE booking_rest PARTITION OF booking DEFAULT;
 INSERT INTO booking VALUES (1, '2024-01-05', 1), (2, '2025-01-05', 2);

@@ -61,9 +61,9 @@ ROLLBACK;
 CREATE TABLE parcel (id int, kind text, kg numeric(6,2), code varchar(9), seen timestamp(3));
 INSERT INTO parcel SELECT i, CASE WHEN i % 4 > 0 THEN 'box' END, i % 2, 'c' || i % 5, '2025-01-01' FROM generate_series(1, 4000) i;
 ANALYZE parcel;
-SELECT reltuples, relpages > 0 FROM pg_class WHERE relname = 'parcel';
-SELECT attname, inherited, round(null_frac::numeric, 2), round(n_distinct::numeric) FROM pg_stats WHERE tablename = 'parcel' ORDER BY attname;
-SELECT most_common_vals::text, round(most_common_freqs[1]::numeric, 1) FROM pg_stats WHERE tablename = 'parcel' AND attname = 'kind';
+SELECT reltuples, relpages > 0 FROM pg_class WHERE oid = 'parcel'::regclass;
+SELECT attname, inherited, round(null_frac::numeric, 2), round(n_distinct::numeric) FROM pg_stats WHERE schemaname = current_schema AND tablename = 'parcel' ORDER BY attname;
+SELECT most_common_vals::text, round(most_common_freqs[1]::numeric, 1) FROM pg_stats WHERE schemaname = current_schema AND tablename = 'parcel' AND attname = 'kind';
 SELECT (histogram_bounds::text::int[])[1] FROM pg_stats WHERE schemaname = current_schema AND tablename = 'parcel' AND attname = 'id';
 SELECT name, abbrev, utc_offset, is_dst FROM pg_timezone_names WHERE name IN ('UTC', 'Europe/Paris', 'Australia/Sydney', 'Asia/Kolkata') ORDER BY name;
 
@@ -87,6 +87,11 @@ SELECT typname[0] FROM pg_type WHERE oid IN (23, 1007) ORDER BY oid;
 SELECT kind, acldefault(kind, 'pg_monitor'::regrole) FROM unnest('{c,d,f,l,n,r,s,T}'::"char"[]) kind ORDER BY 1;
 SELECT casttarget, castcontext FROM pg_cast WHERE castsource = 23 AND casttarget IN (16, 20, 21, 25, 701, 1082, 1700) ORDER BY 1;
 
-CREATE TABLE payload (body jsonb PRIMARY KEY);
+-- Equal values of some types are held differently, so hashing them would not bring a key's duplicates together.
+-- expect: 0A000
+CREATE TABLE scattered_payload (body jsonb PRIMARY KEY);
+-- expect: 0A000
+CREATE TABLE scattered_rates (rates numeric[] PRIMARY KEY);
+CREATE TABLE payload (body jsonb PRIMARY KEY) DISTRIBUTED REPLICATED;
 INSERT INTO payload VALUES ('{"a": 1.0}') RETURNING to_json(payload);
 INSERT INTO payload VALUES ('{"a": 1.00}');

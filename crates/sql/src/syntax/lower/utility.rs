@@ -96,7 +96,8 @@ pub(super) fn lock(lock: &raw::LockStmt) -> Result<Command> {
     const ROW_SHARE: i32 = 2;
     const ROW_EXCLUSIVE: i32 = 3;
     const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
-    refuse(lock.nowait, "LOCK ... NOWAIT")?;
+    // A reader takes no lock, so it never waits.
+    refuse(lock.nowait && lock.mode != ACCESS_SHARE, "LOCK ... NOWAIT")?;
     let changing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
     let (mode, privileges) = match lock.mode {
         ACCESS_SHARE => (None, Privileges::SELECT),
