@@ -58,7 +58,7 @@ async fn a_dump_restores_everything_in_another_cluster_even_in_parallel() {
     run("pg_restore", &["--jobs=3", "--exit-on-error", "--dbname", &copy.dsn(), &folder]).await;
 
     assert_same(&sorted_dump(&original.dsn(), &[]).await, &sorted_dump(&copy.dsn(), &[]).await);
-    let distributions = "SELECT pg_get_table_distributedby(t) FROM unnest('{rate,lane,leg}'::regclass[]) t";
+    let distributions = "SELECT pg_get_table_distributedby(t::regclass) FROM unnest('{rate,lane,leg}'::text[]) t";
     assert_eq!(
         session.rows(distributions).await,
         ["DISTRIBUTED BY (\"it's\")", "DISTRIBUTED REPLICATED", "DISTRIBUTED RANDOMLY"]
