@@ -149,7 +149,8 @@ impl TableWriter {
 
     fn put_off(&mut self, batch: &Batch, rows: Vec<u32>, partitions: &[u32]) -> Result<()> {
         let first = self.rows_seen - batch.rows() as u64;
-        let sort_key = |&row: &u32| i64::from(partitions[row as usize]) << ARRIVAL_BITS | first as i64 + i64::from(row);
+        let sort_key =
+            |&row: &u32| (i64::from(partitions[row as usize]) << ARRIVAL_BITS) | (first as i64 + i64::from(row));
         let sort_keys = Int64Array::from_iter_values(rows.iter().map(sort_key));
         let count = rows.len();
         let mut columns = batch.take(&UInt32Array::from(rows))?.into_columns();

@@ -18,6 +18,8 @@ fn json_type(name: &str) -> Type {
     if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json }
 }
 
+type DefinedColumns = Vec<(String, NamedType)>;
+
 impl Binder<'_> {
     pub(super) fn json_sets(&mut self, name: &str, args: Vec<Expr>) -> Result<Vec<Set>> {
         let args: Vec<_> = args.into_iter().map(|arg| self.evaluated_once(arg)).collect();
@@ -82,7 +84,7 @@ impl Binder<'_> {
         name: &str,
         args: &'e [ast::Expr],
         definitions: &[(String, ast::TypeName)],
-    ) -> Result<(Vec<(String, NamedType)>, &'e [ast::Expr])> {
+    ) -> Result<(DefinedColumns, &'e [ast::Expr])> {
         let unsupported = || SqlError::unsupported(format!("{name} of anything but NULL cast to a table's name"));
         let [ast::Expr::Cast(base, row_type), json] = args else { return Err(unsupported()) };
         let is_null = **base == ast::Expr::Literal(ast::Literal::Null) && !row_type.is_array && definitions.is_empty();
