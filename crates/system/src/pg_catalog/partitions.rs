@@ -37,7 +37,7 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(array(Type::INT4_ARRAY, tree(snapshot, args).map(|id| i32::from(Keyed::of(snapshot, id).is_none()))))
         }),
         function("(partition levels)", &[CLASS], Type::INT4_ARRAY, |snapshot, args| {
-            let depth = |id| snapshot.catalog.ancestors(id).into_iter().count();
+            let depth = |id| snapshot.catalog.ancestors(id).len();
             Ok(array(Type::INT4_ARRAY, tree(snapshot, args).map(|id| depth(id) - depth(args.object(0)))))
         }),
     ],
