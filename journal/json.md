@@ -45,4 +45,5 @@ That reads every column and sorts the rows.
 PostgreSQL's regression SQL found that `row_to_json(i)` ignores the column aliases of a table, that a whole row has its table's type and not `record`, and that `text(row)` is no cast.
 Of the 1,523 statements in `json.sql`, `jsonb.sql` and `json_encoding.sql`, 991 have the same answer or error, none differs, 463 are refused, and the rest cannot be compared.
 A primary key of `jsonb` let `1.0` and `1.00` both in, because rows are spread by their bytes and a key is checked on each segment. So did one of `numeric[]`. Such a table is now refused.
+The speed has not been measured on a release build. `bench/benchmarks/payloads.py` does that, beside DuckDB; its 20 cases give the same answers in both.
 Adding `jsonb - text` made `'1' - '1'` resolve, which showed that we guessed unknown operands one at a time where PostgreSQL guesses all or none.
