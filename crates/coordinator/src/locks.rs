@@ -1,4 +1,4 @@
-//! Table locks, and the search for deadlocks among them.
+//! Table locks and advisory locks, and the search for deadlocks among them.
 //!
 //! Each object has holders and a queue. A request waits for every holder and every earlier waiter that it conflicts
 //! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term.
@@ -9,20 +9,20 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
+use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
 #[derive(Clone, Default)]
-pub struct HeldLocks(pub(crate) BTreeMap<ObjectId, Vec<LockMode>>);
+pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
 
 impl HeldLocks {
     pub fn bytes(&self) -> usize {
-        2 * self.0.len() * size_of::<(ObjectId, Vec<LockMode>)>()
+        2 * self.0.len() * size_of::<(Lockable, Vec<LockMode>)>()
     }
 
-    pub fn add(&mut self, object: ObjectId, mode: LockMode) {
+    pub fn add(&mut self, object: Lockable, mode: LockMode) {
         let modes = self.0.entry(object).or_default();
         if !modes.contains(&mode) {
             modes.push(mode);
@@ -34,7 +34,7 @@ impl HeldLocks {
         self.0
             .iter()
             .filter(|(_, modes)| modes.contains(&LockMode::Modify) || modes.contains(&LockMode::Exclusive))
-            .map(|(table, _)| *table)
+            .filter_map(|(locked, _)| if let Lockable::Object(table) = locked { Some(*table) } else { None })
     }
 }
 
@@ -45,15 +45,21 @@ pub struct LockManager {
 
 impl LockManager {
     /// Dropping the future leaves the queue.
-    pub async fn acquire(&self, txn: TxnId, object: ObjectId, mode: LockMode) -> Result<()> {
+    pub async fn acquire(&self, txn: TxnId, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
+        let object = object.into();
         let granted = self.table.lock().request(txn, object, mode)?;
         let _place = QueuePlace { manager: self, txn, object };
         granted.await.map_err(|_| SqlError::internal("a transaction ended while it waited for a lock"))
     }
 
+    /// Notes that two transactions are of one session, so that neither can end while the other waits.
+    pub fn pair(&self, a: TxnId, b: TxnId) {
+        self.table.lock().partners.extend([(a, b), (b, a)]);
+    }
+
     pub fn held_by(&self, txn: TxnId) -> HeldLocks {
         let table = self.table.lock();
-        let with_modes = |&object: &ObjectId| {
+        let with_modes = |&object: &Lockable| {
             let modes = table.locks.get(&object).and_then(|lock| lock.holders.get(&txn));
             (object, modes.into_iter().flatten().copied().collect())
         };
@@ -68,6 +74,7 @@ impl LockManager {
 
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
+        self.table.lock().partners.retain(|a, b| *a != txn && *b != txn);
     }
 
     /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
@@ -92,7 +99,7 @@ impl LockManager {
 struct QueuePlace<'a> {
     manager: &'a LockManager,
     txn: TxnId,
-    object: ObjectId,
+    object: Lockable,
 }
 
 impl Drop for QueuePlace<'_> {
@@ -103,9 +110,11 @@ impl Drop for QueuePlace<'_> {
 
 #[derive(Default)]
 struct LockTable {
-    locks: HashMap<ObjectId, Lock>,
+    locks: HashMap<Lockable, Lock>,
     /// Everything that a transaction has asked for, whether or not it was granted.
-    objects_of: HashMap<TxnId, HashSet<ObjectId>>,
+    objects_of: HashMap<TxnId, HashSet<Lockable>>,
+    /// A session holds its advisory locks in a transaction of their own. This pairs it with the one that writes, both ways.
+    partners: HashMap<TxnId, TxnId>,
 }
 
 #[derive(Default)]
@@ -122,7 +131,7 @@ struct Waiter {
 }
 
 impl LockTable {
-    fn request(&mut self, txn: TxnId, object: ObjectId, mode: LockMode) -> Result<oneshot::Receiver<()>> {
+    fn request(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Result<oneshot::Receiver<()>> {
         let (wake, granted) = oneshot::channel();
         self.objects_of.entry(txn).or_default().insert(object);
         self.update(object, |lock| {
@@ -140,12 +149,12 @@ impl LockTable {
         Ok(granted)
     }
 
-    fn leave_queue(&mut self, txn: TxnId, object: ObjectId) {
+    fn leave_queue(&mut self, txn: TxnId, object: Lockable) {
         self.update(object, |lock| lock.queue.retain(|waiter| waiter.txn != txn));
     }
 
     /// Changes a lock, and then grants it to whoever no longer has to wait.
-    fn update(&mut self, object: ObjectId, change: impl FnOnce(&mut Lock)) {
+    fn update(&mut self, object: Lockable, change: impl FnOnce(&mut Lock)) {
         let lock = self.locks.entry(object).or_default();
         change(lock);
         let mut position = 0;
@@ -162,8 +171,12 @@ impl LockTable {
         }
     }
 
-    /// The object that this transaction waits for, and its position in the queue.
-    fn wait_of(&self, txn: TxnId) -> Option<(ObjectId, usize)> {
+    /// The object that this transaction or its partner waits for, and its position in the queue.
+    fn wait_of(&self, txn: TxnId) -> Option<(Lockable, usize)> {
+        self.own_wait_of(txn).or_else(|| self.own_wait_of(*self.partners.get(&txn)?))
+    }
+
+    fn own_wait_of(&self, txn: TxnId) -> Option<(Lockable, usize)> {
         self.objects_of.get(&txn)?.iter().find_map(|object| {
             Some((*object, self.locks.get(object)?.queue.iter().position(|waiter| waiter.txn == txn)?))
         })
@@ -186,7 +199,7 @@ impl LockTable {
         while let Some(txn) = frontier.pop_front() {
             let Some((object, position)) = self.wait_of(txn) else { continue };
             for blocker in self.locks[&object].blockers(position) {
-                if blocker == start {
+                if blocker == start || self.partners.get(&blocker) == Some(&start) {
                     let mut cycle: Vec<_> =
                         std::iter::successors(Some(txn), |at| reached_from.get(at).copied()).collect();
                     cycle.reverse();
@@ -327,6 +340,17 @@ mod tests {
         deadlocks(&locks, 3, 1, Modify);
         locks.release_all(txn(3));
         assert!(is_granted(&mut second));
+    }
+
+    #[test]
+    fn a_cycle_may_pass_from_a_transaction_to_its_partner() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Exclusive);
+        holds(&locks, 3, 8, Modify);
+        locks.pair(txn(1), txn(2));
+        locks.pair(txn(3), txn(4));
+        let _first = waits(&locks, 2, 8, Modify);
+        deadlocks(&locks, 4, 7, Exclusive);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use model::catalog::Catalog;
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use parking_lot::Mutex;
-use protocol::RouteTarget;
+use protocol::{ClusterState, RouteTarget};
 use tokio::time::Instant;
 
 use crate::raft::{Applied, Attestation, ReplicatedLog};
@@ -34,6 +34,17 @@ impl Pins {
     pub fn pin(&self, log: &ReplicatedLog) -> Snapshot {
         let mut pins = self.0.lock();
         let applied = log.applied.borrow().clone();
+        self.add(&mut pins, applied)
+    }
+
+    /// Pins what another coordinator has pinned. That one must keep its pin until the leader has heard of this one.
+    pub fn adopt(&self, log: &ReplicatedLog, state: ClusterState) -> Snapshot {
+        let mut applied = Applied::clone(&log.applied.borrow());
+        applied.state = state;
+        self.add(&mut self.0.lock(), Arc::new(applied))
+    }
+
+    fn add(&self, pins: &mut BTreeMap<CommitNumber, usize>, applied: Arc<Applied>) -> Snapshot {
         *pins.entry(applied.state.commit()).or_default() += 1;
         Snapshot(Arc::new(Pinned { applied, pins: self.clone() }))
     }
@@ -127,6 +138,11 @@ impl Leader {
 impl Snapshot {
     pub fn commit(&self) -> CommitNumber {
         self.0.applied.state.commit()
+    }
+
+    /// What [`crate::LocalLog::adopt_snapshot`] needs in order to make the same snapshot on another coordinator.
+    pub fn state(&self) -> &ClusterState {
+        &self.0.applied.state
     }
 
     pub fn catalog(&self) -> &Catalog {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::catalog::CatalogChange;
-use model::{CommitNumber, Epoch, LockMode, ObjectId, Result, SegmentId, Site, SqlError, SqlState};
+use model::{CommitNumber, Epoch, LockMode, Lockable, Result, SegmentId, Site, SqlError, SqlState};
 use model::{StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{
@@ -146,8 +146,13 @@ impl Transaction {
     }
 
     /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
-    pub async fn lock(&self, object: ObjectId, mode: LockMode) -> Result<()> {
+    pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
+    }
+
+    /// Lets the search for deadlocks know that `other` is of the same session.
+    pub fn pair_with(&self, other: TxnId) {
+        self.leader.locks.pair(self.id, other);
     }
 
     pub fn locks(&self) -> HeldLocks {

@@ -6,9 +6,12 @@ use std::time::Duration;
 use admission::Demand;
 use coordinator::{Attestation, Changes, HeldLocks, ReadPreference};
 use model::catalog::{Position, Role, Sequence, Table};
-use model::{CommitNumber, CoordinatorId, HostId, LockMode, ObjectId, RoleId, SegmentId, StorageId, Term, TxnId};
+use model::{
+    CommitNumber, CoordinatorId, HostId, LockMode, Lockable, ObjectId, RoleId, SegmentId, StorageId, Term, TxnId,
+};
 use protocol::LayoutChange;
 
+use crate::exports::GetExport;
 use crate::lease_table::{LeaseId, LinkId, LiveLeases, SessionEntry};
 use crate::requests::*;
 use crate::row_counts::RowCountUpdate;
@@ -59,9 +62,11 @@ model::formats! {
     #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }
     #[since(V2)] call PermitMemoryRetry { 0 => link: LinkId, 1 => lease: LeaseId }
     #[since(V2)] call FindPrimaries { 0 => link: LinkId, 1 => segments: Vec<SegmentId>, 2 => txn: Option<TxnId> }
+    #[since(V2)] call GetExport { 0 => number: u64 }
     #[since(V2)] call GetRoster { 0 => link: LinkId }
     #[since(V2)] call Begin { 0 => link: LinkId, 1 => lease: LeaseId }
-    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: ObjectId, 3 => mode: LockMode, 4 => patience: Option<Duration> }
+    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => patience: Option<Duration> }
+    #[since(V2)] call Pair { 0 => link: LinkId, 1 => txn: TxnId, 2 => other: TxnId }
     #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks }
     #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
     #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }

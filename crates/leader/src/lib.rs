@@ -11,6 +11,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `handle`, `transaction` | what a session calls |
+//! | `exports` | lets a session on any coordinator share another's snapshot |
 //! | `locator` | makes a link to each leader in turn, and renews it |
 //! | `fitness` | finds out if this standby cannot serve sessions, though the leader could |
 //! | `link`, `leases` | one link, and the leases that this process has |
@@ -21,6 +22,7 @@
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
 
+mod exports;
 mod fitness;
 mod format;
 mod handle;
@@ -35,6 +37,7 @@ mod server;
 mod transaction;
 
 pub use coordinator::{Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route};
+pub use exports::Export;
 pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;

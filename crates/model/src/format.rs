@@ -11,10 +11,12 @@ use crate::ids::{QueryId, Site};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
 use crate::snapshot::{OwnWrites, SegmentStamp, Since};
-use crate::types::{Registry, Type};
+use crate::types::{Registry, RowShape, Type};
 use crate::value::{Interval, Numeric, Value};
 use crate::version::{FormatVersion, VersionRange};
-use crate::{ByteSize, CommitNumber, Element, Epoch, LockMode, SegmentId, StatementNumber, Term, TxnId};
+use crate::{
+    ByteSize, CommitNumber, Element, Epoch, LockMode, Lockable, ObjectId, SegmentId, StatementNumber, Term, TxnId,
+};
 
 crate::formats! {
     newtype ByteSize(u64)
@@ -36,6 +38,7 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
+    enum Lockable { 0 => Object(0 => object: ObjectId), 1 => Advisory { 0 => key: i64, 1 => is_pair: bool } }
     enum LockMode {
         0 => Append,
         1 => Modify,
@@ -110,7 +113,11 @@ crate::formats! {
         32 => AclItem,
         33 => NodeTree,
         34 => AnyArray,
+        #[since(V2)] 170 => Jsonb,
+        #[since(V2)] 171 => Record(0 => shape: RowShape),
     }
+
+    struct RowShape { 0 => number: i32 }
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
 

@@ -3,6 +3,24 @@
 //! A lock on a table covers all of its partitions. Whoever locks only a partition takes an *intention* lock on the table,
 //! and on each branch between them. Intentions do not conflict with each other, so writers of different partitions do not.
 
+use crate::ObjectId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lockable {
+    Object(ObjectId),
+    /// A number whose meaning is the application's. As in PostgreSQL, a pair of `integer`s is never the same as a `bigint`.
+    Advisory {
+        key: i64,
+        is_pair: bool,
+    },
+}
+
+impl From<ObjectId> for Lockable {
+    fn from(object: ObjectId) -> Self {
+        Lockable::Object(object)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LockMode {
     /// INSERT and COPY. Keeps the table's definition as it is, and nothing else.

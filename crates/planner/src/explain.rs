@@ -48,6 +48,12 @@ pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
     }
 }
 
+/// The labelled lines beneath a node's heading, without the empty ones.
+pub(crate) fn details(planned: &Planned, operator: &Operator) -> impl Iterator<Item = (&'static str, String)> {
+    let writer = Writer { planned, costs: false, actuals: None, lines: Vec::new() };
+    writer.details(operator).into_iter().filter(|(_, text)| !text.is_empty())
+}
+
 /// Returns a line for each join, which says how its two sides come to meet.
 fn joins(planned: &Planned) -> Vec<String> {
     let movement = |input: &Node| match &input.operator {

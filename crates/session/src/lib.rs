@@ -18,6 +18,7 @@
 //! | `settings`, `identity` | SET and SHOW, and the session's roles |
 //! | `login`, `parsing`, `copy_in`, `temporary`, `xact_id` | one step each, which needs no session |
 
+mod advisory;
 mod copy_in;
 mod identity;
 mod login;

@@ -105,7 +105,10 @@ const DEFINITIONS: &[Definition] = &[
     reported("session_authorization", "", Kind::ReadOnly),
     reported("standard_conforming_strings", "on", Kind::Only(&["on", "true"])),
     setting("statement_timeout", "0", Kind::Milliseconds),
+    // It only affects the order of rows that have none.
+    setting("synchronize_seqscans", "on", Kind::Bool),
     reported("TimeZone", "UTC", Kind::TimeZone),
+    setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
     setting("ledgerline.broadcast", "on", Kind::Bool),

@@ -13,10 +13,11 @@ use crate::ast::MAX_DEPTH;
 use crate::column_names::column_positions;
 use crate::deferred::Deferred;
 use crate::invocation::Invocation;
+use crate::letter_case::LetterCases;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::routine::{Calls, calls_made_once};
-use crate::scope::{Clause, Cte, Level};
+use crate::scope::{Clause, Cte, Level, Shape};
 use crate::sequence_uses::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
 use crate::{Environment, Statement, Target, WriteVerb};
@@ -100,6 +101,9 @@ pub(crate) struct Binder<'a> {
     pub collation: Option<String>,
     /// Those that the views, defaults and checks which it reads name.
     pub stored_collations: BTreeSet<String>,
+    pub letter_cases: LetterCases,
+    /// The fields of the records that the statement makes. A [`model::RowShape`] is a position here.
+    pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
@@ -136,6 +140,8 @@ impl<'a> Binder<'a> {
             frozen: None,
             collation: None,
             stored_collations: BTreeSet::new(),
+            letter_cases: LetterCases::default(),
+            shapes: Vec::new(),
             denial: None,
             parameters,
             inferred_types: Vec::new(),
@@ -229,13 +235,13 @@ impl<'a> Binder<'a> {
             Command::Write(write) => self.write(write)?,
             Command::Refused(error) => return Err(error.clone()),
             Command::Session(statement) => Statement::clone(statement),
-            Command::Explain { command, analyze, costs, rules } => {
+            Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);
                 statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, costs: *costs, rules: *rules }
+                Statement::Explain { statement, analyze: *analyze, style: *style }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;
@@ -360,6 +366,7 @@ impl<'a> Binder<'a> {
         if let Some(&places) = self.declared_places.get(expr) {
             self.declared_places.insert(column.into(), places);
         }
+        self.letter_cases.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
         column

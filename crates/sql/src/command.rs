@@ -25,8 +25,7 @@ pub(crate) enum Command {
     Explain {
         command: Box<Command>,
         analyze: bool,
-        costs: bool,
-        rules: bool,
+        style: crate::ExplainStyle,
     },
     Declare {
         cursor: String,

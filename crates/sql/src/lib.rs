@@ -26,6 +26,7 @@ mod external;
 mod in_memory;
 mod invocation;
 mod keywords;
+mod letter_case;
 mod merge;
 mod on_conflict;
 mod partition_command;
@@ -56,7 +57,10 @@ pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use routine::{DeclaredType, callee_of, column_types};
-pub use statement::{Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb};
-pub use stored::{Printer, ROW_ARRAY_OFFSET, Reader};
+pub use statement::{
+    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
+};
+pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
+pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, NameConflict, Variable, Variables};

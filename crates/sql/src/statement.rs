@@ -33,8 +33,7 @@ pub enum Statement {
     Explain {
         statement: Box<Statement>,
         analyze: bool,
-        costs: bool,
-        rules: bool,
+        style: ExplainStyle,
     },
     Analyze(Vec<Arc<Table>>),
     Vacuum(Vec<Arc<Table>>),
@@ -52,6 +51,8 @@ pub enum Statement {
         mode: TransactionMode,
     },
     SetTransaction(TransactionMode),
+    /// `SET TRANSACTION SNAPSHOT`, with the name that `pg_export_snapshot` gave.
+    ImportSnapshot(String),
     Commit,
     Rollback,
     Savepoint(String),
@@ -68,6 +69,8 @@ pub enum Statement {
     /// No name means all.
     Show(Option<String>),
     DiscardAll,
+    /// There is no LISTEN for it to undo. Connection pools send it.
+    Unlisten,
     Declare {
         cursor: String,
         query: Query,
@@ -173,6 +176,13 @@ pub enum WriteVerb {
     CopyIn(Box<CopyIn>),
     /// To a folder. Its table is in no catalog.
     CopyOut,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ExplainStyle {
+    pub costs: bool,
+    pub rules: bool,
+    pub is_json: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -20,7 +20,7 @@ use crate::column_names::{column_position, column_positions};
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
-use crate::scope::{Clause, Field, Level, Source, columns_of};
+use crate::scope::{Clause, Field, Level, Source, WholeRow, columns_of};
 use crate::set_functions::natural_order;
 use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
@@ -125,7 +125,11 @@ pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Ex
 pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
     let fields =
         table.columns.iter().zip(values).map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
-    Source { name: vec![table.name.schema.clone(), table.name.name.clone()], ..Source::anonymous(fields.collect()) }
+    Source {
+        name: vec![table.name.schema.clone(), table.name.name.clone()],
+        row: WholeRow::OfRelation(table.id),
+        ..Source::anonymous(fields.collect())
+    }
 }
 
 impl Binder<'_> {

@@ -1,5 +1,6 @@
 //! Lets a formula give whatever Rust value is natural.
 
+use expr::{Coercion, Expr};
 use model::{ColumnNumber, ObjectId, RoleId, Type, Value};
 
 pub const NULL: Value = Value::Null;
@@ -7,6 +8,19 @@ pub const NULL: Value = Value::Null;
 /// An array or a vector of this type.
 pub fn array(ty: Type, elements: impl IntoIterator<Item: IntoValue>) -> Value {
     expr::array_value(ty, &elements.into_iter().map(IntoValue::into_value).collect::<Vec<_>>())
+}
+
+/// The value of an `anyarray` column, which is an array's text. Elements that are arrays go in as their text.
+pub fn any_array(ty: Type, elements: impl IntoIterator<Item = Value>) -> Option<Value> {
+    let text_of = |value, ty| {
+        let cast = expr::coerce(Expr::Literal(value, ty), Type::Text, Coercion::Explicit).ok()?;
+        expr::evaluate_constant(&cast, &expr::Context::default()).ok()
+    };
+    let elements = Some(Vec::from_iter(elements)).filter(|elements| !elements.is_empty())?;
+    match ty.array() {
+        Some(ty) => text_of(array(ty, elements), ty),
+        None => text_of(array(Type::TEXT_ARRAY, elements.into_iter().map(|it| text_of(it, ty))), Type::TEXT_ARRAY),
+    }
 }
 
 pub trait IntoValue {

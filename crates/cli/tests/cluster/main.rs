@@ -23,6 +23,7 @@ mod restart;
 mod resumption;
 mod rewrites;
 mod sessions;
+mod shared_state;
 mod takeover;
 mod upgrade;
 mod workload;

@@ -15,6 +15,13 @@ async fn psycopg_binds_copies_cancels_and_times_out() {
 }
 
 #[tokio::test]
+async fn asyncpg_pools_connections_and_reads_json_and_plans() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    python("crates/cli/tests/sql/with_asyncpg.py", &[&cluster.dsn()]).await;
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
 async fn psql_loads_and_is_told_the_line_and_column_of_a_bad_row() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let script = r"

@@ -73,6 +73,26 @@ pub enum Zone {
     Abbreviation(&'static str, TimeZone),
 }
 
+/// A row of `pg_timezone_names`.
+pub struct NamedZone {
+    pub name: String,
+    pub abbreviation: String,
+    /// Microseconds east of Greenwich.
+    pub offset: i64,
+    pub is_summer: bool,
+}
+
+/// Every zone that has a name, as it is at an instant.
+pub fn named_zones(instant: i64) -> Vec<NamedZone> {
+    let describe = |name: String| {
+        let rules = memory::charge_to_process(|| DATABASE.get(&name)).ok()?;
+        let now = rules.to_offset_info(within_rules(instant));
+        let (abbreviation, offset) = (now.abbreviation().to_owned(), i64::from(now.offset().seconds()) * SECOND);
+        Some(NamedZone { name, abbreviation, offset, is_summer: now.dst().is_dst() })
+    };
+    DATABASE.available().map(|name| name.to_string()).filter_map(describe).collect()
+}
+
 impl Zone {
     /// A name such as `Europe/Paris`, or a POSIX rule such as `UTC+3`, whose sign says west.
     pub fn named(name: &str) -> Result<Self> {

@@ -121,12 +121,17 @@ impl Grants {
 
     /// As PostgreSQL spells an `aclitem[]`'s elements, such as `analysts=r/loader`.
     pub fn items(&self, grantor: RoleId, roles: &Roles) -> Vec<String> {
-        let spell = |role| match roles.name_of(role) {
+        let spell = |role| Self::spell(role, roles);
+        self.iter().map(|(grantee, held)| format!("{}={}/{}", spell(grantee), held.letters(), spell(grantor))).collect()
+    }
+
+    /// A role's name, as an `aclitem` has it.
+    pub fn spell(role: RoleId, roles: &Roles) -> String {
+        match roles.name_of(role) {
             _ if role == RoleId::PUBLIC => String::new(),
             name if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') => name,
             name => format!("\"{}\"", name.replace('"', "\"\"")),
-        };
-        self.iter().map(|(grantee, held)| format!("{}={}/{}", spell(grantee), held.letters(), spell(grantor))).collect()
+        }
     }
 
     pub(super) fn roles(&self) -> impl Iterator<Item = RoleId> {

@@ -29,7 +29,10 @@ impl Session {
         self.assignments = Assignments::default();
         self.abandon_routines();
         match &mut self.transaction {
-            Some(transaction) if transaction.is_explicit => transaction.fail(),
+            Some(transaction) if transaction.is_explicit => {
+                transaction.fail();
+                self.advisory.roll_back_to(transaction.savepoints.last().map_or(0, |savepoint| savepoint.number));
+            }
             _ => self.roll_back(),
         }
     }
@@ -58,7 +61,12 @@ impl Session {
                 return Err(error);
             }
         }
-        if let Err(error) = self.layout_change.propose().await {
+        // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
+        let may_commit = async {
+            self.advisory.check_are_held()?;
+            self.layout_change.propose().await
+        };
+        if let Err(error) = may_commit.await {
             self.roll_back();
             return Err(error);
         }
@@ -79,6 +87,7 @@ impl Session {
 
     /// Called before the client is told that the session is ready, so that it finds its rolled-back locks free.
     pub async fn await_rollback(&mut self) {
+        self.advisory.await_releases(&self.leader).await;
         match self.transaction.as_ref().and_then(Transaction::begun_writer) {
             // If that failed, the next statement says so.
             Some(writer) => drop(writer.await_releases().await),
@@ -98,6 +107,7 @@ impl Session {
             self.settings = settings;
         }
         self.settings.end_transaction();
+        self.advisory.roll_back_to(0);
         // A statement that was abandoned may still be running.
         self.assignments = Assignments::default();
         self.layout_change = PendingLayoutChange::default();

@@ -6,13 +6,16 @@
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
+//! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys` | checks unique keys once rows have been written |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
+mod advisory_calls;
 mod commit;
 mod environment;
 mod execute;
+mod explain;
 mod external;
 mod file_log;
 mod keys;
@@ -35,6 +38,7 @@ use sql::Parsed;
 
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
+use crate::advisory::AdvisoryLocks;
 use crate::login::Login;
 use crate::settings::Settings;
 use crate::system_views::layout::PendingLayoutChange;
@@ -63,6 +67,7 @@ pub struct Session {
     assignments: Assignments,
     layout_change: PendingLayoutChange,
     transaction: Option<Transaction>,
+    advisory: AdvisoryLocks,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
@@ -137,6 +142,7 @@ impl Session {
             assignments: Assignments::default(),
             layout_change: PendingLayoutChange::default(),
             transaction: None,
+            advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),
             cursors: HashMap::new(),
             notices: Vec::new(),
@@ -272,6 +278,7 @@ impl Session {
     /// Rolls back whatever is open, and drops the session's temporary tables.
     pub async fn close(mut self) {
         self.roll_back();
+        self.advisory.unlock_all();
         if let Err(error) = self.drop_temp_tables().await {
             tracing::info!(%error, "temporary tables are left for the leader to drop");
         }

@@ -1,19 +1,18 @@
 //! What each kind of statement does, once it is bound.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use dispatch::{
     Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
 };
 use model::catalog::{CatalogChange, Distribution, Table};
-use model::{QueryId, Result, Rule, RuleSet, Rules, SqlError, SqlState, Type};
+use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
-use super::{Cursor, ENTRY_BYTES, Session};
+use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
 use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
 use crate::transaction::Savepoint;
@@ -62,7 +61,7 @@ fn done(tag: &str) -> Result<Outcome> {
 }
 
 fn text_fields(names: &[&str]) -> Fields {
-    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None }).collect()
+    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None }).collect()
 }
 
 impl Session {
@@ -70,7 +69,7 @@ impl Session {
     pub(super) fn fields_of(&self, statement: &Statement) -> Option<Fields> {
         match statement {
             Statement::Query(query) | Statement::Write(Write { query, returning: true, .. }) => Some(fields(query)),
-            Statement::Explain { .. } => Some(text_fields(&["QUERY PLAN"])),
+            Statement::Explain { style, .. } => Some(explain::fields(*style)),
             Statement::Show(Some(name)) => Some(text_fields(&[Settings::proper_name(name)])),
             Statement::Show(None) => Some(text_fields(&["name", "setting"])),
             Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursor_fields(cursor),
@@ -132,7 +131,10 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         match statement {
-            Statement::Query(query) => Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT"))),
+            Statement::Query(mut query) => {
+                self.make_advisory_calls(&mut query.root, &view).await?;
+                Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT")))
+            }
             Statement::CopyOut { query, options } => {
                 self.handle().activity().begin_copy(CopyKind::ToClient, None);
                 Ok(Outcome::CopyOut(self.start_query(query, view).await?, options))
@@ -158,9 +160,7 @@ impl Session {
                 Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
             }
             Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
-            Statement::Explain { statement, analyze, costs, rules } => {
-                self.explain(*statement, analyze, costs, rules, view).await
-            }
+            Statement::Explain { statement, analyze, style } => self.explain(*statement, analyze, style, view).await,
             Statement::Analyze(tables) => {
                 for table in tables {
                     self.warehouse.dispatcher.statistics.forget(&table);
@@ -290,37 +290,6 @@ impl Session {
         Ok(())
     }
 
-    async fn explain(
-        &mut self,
-        statement: Statement,
-        analyze: bool,
-        costs: bool,
-        rules: bool,
-        view: ReadView,
-    ) -> Result<Outcome> {
-        let started = Instant::now();
-        let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
-        let finished = match statement {
-            Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                let dispatch = self.dispatch(query, view);
-                let (planned, _memory) = dispatch.plan(dispatch.options).await?;
-                return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
-            }
-            Statement::Query(query) => {
-                let dispatch = self.dispatch(query, view);
-                self.run_query(dispatch, &Delivery::Discard).await?
-            }
-            Statement::Write(write) => self.write(write, view).await?.1,
-            _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
-        };
-        let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
-        let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
-        let actuals = finished.actuals();
-        Ok(explanation(
-            [planner::explain(&finished.planned, costs, Some(&actuals)), list(fired), vec![elapsed]].concat(),
-        ))
-    }
-
     async fn declare(&mut self, name: String, query: Query, hold: bool, view: ReadView) -> Result<Outcome> {
         if self.cursors.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
@@ -350,6 +319,8 @@ impl Session {
                 self.open_transaction().set_mode(mode).and(done(tag))
             }
             Statement::SetTransaction(mode) => self.open_transaction().set_mode(mode).and(done("SET")),
+            Statement::ImportSnapshot(name) => self.import_snapshot(&name).await.and(done("SET")),
+            Statement::Unlisten => done("UNLISTEN"),
             Statement::Rollback => {
                 if self.status() == Status::Idle {
                     self.warn_no_transaction();
@@ -387,6 +358,7 @@ impl Session {
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.prepared.clear();
                 self.cursors.clear();
+                self.advisory.unlock_all();
                 self.drawn = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
@@ -414,11 +386,24 @@ impl Session {
         }
     }
 
+    async fn import_snapshot(&mut self, name: &str) -> Result<()> {
+        self.open_transaction().check_may_import()?;
+        let snapshot = self.leader.import_snapshot(name).await?;
+        if self.temp_schema_state != TempSchema::Absent && !snapshot.catalog().has_schema(&self.temp_schema) {
+            return Err(SqlError::unsupported(
+                "importing a snapshot that is older than the session's temporary tables",
+            ));
+        }
+        self.open_transaction().import(snapshot);
+        Ok(())
+    }
+
     pub(super) fn roll_back_to(&mut self, position: usize) {
         let savepoint = self.open_transaction().roll_back_to(position);
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+        self.advisory.roll_back_to(number);
     }
 
     pub(super) fn savepoint(&mut self, name: String) -> Result<Outcome> {
@@ -547,11 +532,6 @@ impl Session {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
         }
     }
-}
-
-fn explanation(lines: Vec<String>) -> Outcome {
-    let rows = lines.into_iter().map(|line| vec![line]).collect();
-    Outcome::Rows(Rows::of_text(text_fields(&["QUERY PLAN"]), rows), Tag::Plain("EXPLAIN"))
 }
 
 fn no_such_cursor(name: &str) -> SqlError {

@@ -4,15 +4,18 @@
 //! As in PostgreSQL anyone may know it, but only those who may read a table are told of its rows.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use expr::system::Pending;
 use model::catalog::{DATABASE, Distribution, Privileges, Table};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
-use system::{Args, Function, IntoValue, Module, function, relation};
+use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, function, relation};
 
 use super::{LISTING, Live, Watcher, skew};
 
+/// `pg_class` can be read while a segment is down. After so long, it says that the sizes are unknown.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
 pub(crate) const SIZES: Module<Live> = Module {
@@ -98,6 +101,19 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
         live.watcher.view.catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
     };
     Ok(live.watcher.sizes.get().map(total).into_value())
+}
+
+impl Measure for Live {
+    fn extents(&self) -> Pending<'_, Extents> {
+        let extent = |(table, TableSize { total, .. }): (&Table, TableSize)| {
+            let [rows, deleted_rows] = [total.rows, total.deleted_rows].map(|rows| rows / copies_of(table));
+            (table.id, Extent { rows, deleted_rows, bytes: total.bytes })
+        };
+        Box::pin(async move {
+            let tables = tokio::time::timeout(CATALOG_PATIENCE, self.watcher.tables()).await;
+            Ok(tables.ok().and_then(Result::ok).unwrap_or_default().into_iter().map(extent).collect())
+        })
+    }
 }
 
 impl Watcher {

@@ -234,14 +234,26 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Tells of each key that has become a hint.
-    pub(super) fn note_hints(&mut self, old: Option<&Table>, new: &Table) {
+    /// Tells of each key that has become a hint, and refuses one that would seem to be enforced but could not be.
+    pub(super) fn note_hints(&mut self, old: Option<&Table>, new: &Table) -> Result<()> {
+        // Equal values of these types may be held differently, and so lie on different segments.
+        let scatters = |column: &&model::catalog::TableColumn| {
+            new.distribution.keys().contains(&column.number) && expr::needs_key(column.ty)
+        };
+        if let Some(column) = new.columns.iter().find(scatters).filter(|_| new.enforced_keys().next().is_some()) {
+            return Err(SqlError::unsupported(format!(
+                "a key of a table that is distributed by a column of type {}",
+                column.ty
+            ))
+            .hint("Distribute it by the key's other columns, or make it DISTRIBUTED REPLICATED."));
+        }
         let was_hint = |key: &Index| old.is_some_and(|old| old.keys().any(|it| it.id == key.id && !old.enforces(it)));
         for key in new.keys().filter(|key| !new.enforces(key) && !was_hint(key)) {
             let message =
                 format!("key \"{}\" is not enforced, since it does not include the distribution key", key.name);
             self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
         }
+        Ok(())
     }
 }
 

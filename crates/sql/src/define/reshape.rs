@@ -65,7 +65,7 @@ impl Binder<'_> {
         cascade: bool,
     ) -> Result<Statement> {
         let_new_key_choose(&old, &mut new);
-        self.note_hints(Some(&old), &new);
+        self.note_hints(Some(&old), &new)?;
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
         crate::refusal::refuse(is_rewritten && old.external.is_some(), "rewriting an external table")?;

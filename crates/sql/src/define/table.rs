@@ -49,7 +49,13 @@ pub(super) fn check_column_name(name: &str) -> Result<()> {
 pub(super) fn check_column_type(ty: Type) -> Result<()> {
     let is_transient = matches!(
         ty.element().unwrap_or(ty),
-        Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
+        Type::Reg(_)
+            | Type::Void
+            | Type::Numbered(_)
+            | Type::Record(_)
+            | Type::AclItem
+            | Type::NodeTree
+            | Type::AnyArray
     );
     crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))
 }
@@ -132,6 +138,7 @@ impl Binder<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
+        fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
         let column = |field: &Field| {
             let (ty, second_digits) = self.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
@@ -277,7 +284,7 @@ impl Binder<'_> {
     ) -> Result<Arc<Table>> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
         table.has_default_distribution = given.is_none() && version::allows(FormatVersion::V2);
-        self.note_hints(None, &table);
+        self.note_hints(None, &table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;

@@ -9,6 +9,7 @@
 mod extension_clauses;
 mod extensions;
 mod external_clauses;
+mod labels;
 mod long_lists;
 mod lower;
 mod partition_clauses;
@@ -51,6 +52,7 @@ fn parse_statement(mut text: Text) -> Result<Command> {
     if let Some(external) = external_clauses::take_from(&mut text)? {
         return parse_with_grammar(text).map(|command| external.around(command));
     }
+    let text = labels::as_alter_table(&text)?.unwrap_or(text);
     match partition_clauses::alter_table(&text) {
         Some(Ok(command)) => Ok(command),
         // A column may be called `partition`.

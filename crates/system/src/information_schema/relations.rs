@@ -1,18 +1,38 @@
 //! Schemas, tables, views, sequences and columns.
 
-use model::Type;
 use model::catalog::{Identity, Privileges, Relation, SequenceOptions, TableColumn, View};
+use model::{Result, Type, Value};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
 use crate::pg_catalog::{expression, spell_type, type_name, view_definition};
 use crate::snapshot::columns;
-use crate::{Module, NULL, Snapshot, relation};
+use crate::{Args, Function, IntoValue, Module, NULL, Snapshot, function, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[CATALOG_NAME, CHARACTER_SETS, SCHEMATA, TABLES, VIEWS, VIEW_TABLE_USAGE, SEQUENCES, COLUMNS],
-    functions: &[],
+    functions: &[
+        of_type("information_schema._pg_char_max_length", |_, args| Ok(maximum_length(type_in(args)).into_value())),
+        of_type("information_schema._pg_char_octet_length", |_, args| Ok(octet_length(type_in(args)).into_value())),
+        of_type("information_schema._pg_numeric_precision", |_, args| Ok(digits(type_in(args)).precision.into_value())),
+        of_type("information_schema._pg_numeric_precision_radix", |_, args| {
+            Ok(digits(type_in(args)).radix.into_value())
+        }),
+        of_type("information_schema._pg_numeric_scale", |_, args| Ok(digits(type_in(args)).scale.into_value())),
+        of_type("information_schema._pg_datetime_precision", |_, args| {
+            Ok(second_digits(type_in(args), u8::try_from(args.int(1)).ok()).into_value())
+        }),
+    ],
 };
+
+/// A function of a type's oid and its modifier.
+const fn of_type(name: &'static str, formula: fn(&Snapshot, Args) -> Result<Value>) -> Function<Snapshot> {
+    function(name, &[Type::Oid, Type::Int4], Type::Int4, formula)
+}
+
+fn type_in(args: Args) -> Type {
+    Type::from_oid(args.object(0).0).map_or(Type::Unknown, |ty| ty.with_modifier(args.int(1) as i32))
+}
 
 const CATALOG_NAME: System = relation!(information_schema.information_schema_catalog_name(13001), |snapshot|
     for () in [()] => {
@@ -136,10 +156,10 @@ fn digits(ty: Type) -> Digits {
     }
 }
 
-fn second_digits(column: &TableColumn) -> Option<u8> {
-    match column.ty {
+fn second_digits(ty: Type, declared: Option<u8>) -> Option<u8> {
+    match ty {
         Type::Date => Some(0),
-        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => column.second_digits.or(Some(6)),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => declared.or(Some(6)),
         _ => None,
     }
 }
@@ -183,7 +203,7 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         numeric_precision: Int4 = digits(column.ty).precision,
         numeric_precision_radix: Int4 = digits(column.ty).radix,
         numeric_scale: Int4 = digits(column.ty).scale,
-        datetime_precision: Int4 = second_digits(column),
+        datetime_precision: Int4 = second_digits(column.ty, column.second_digits),
         interval_type: Varchar(None) = NULL,
         interval_precision: Int4 = NULL,
         character_set_catalog: Name = NULL,

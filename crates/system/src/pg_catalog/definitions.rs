@@ -95,7 +95,7 @@ fn rule(snapshot: &Snapshot, args: Args) -> Result<Value> {
     Ok(snapshot.catalog.get(args.object(0)).and_then(spell).into_value())
 }
 
-fn distributed_by(table: &Table) -> String {
+pub(super) fn distributed_by(table: &Table) -> String {
     match &table.distribution {
         Distribution::Replicated => "DISTRIBUTED REPLICATED".to_owned(),
         Distribution::Random => "DISTRIBUTED RANDOMLY".to_owned(),

@@ -7,6 +7,7 @@ mod comments;
 mod constraints;
 mod database;
 mod definitions;
+mod dump;
 mod external;
 mod indexes;
 mod names;
@@ -18,6 +19,7 @@ mod roles;
 mod routine_sql;
 mod routines;
 mod sequences;
+mod server;
 mod types;
 
 pub(crate) use constraints::{check_clause, referenced_key};
@@ -34,6 +36,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     constraints::MODULE,
     database::MODULE,
     definitions::MODULE,
+    dump::MODULE,
     indexes::MODULE,
     object_names::MODULE,
     partitions::MODULE,
@@ -43,6 +46,8 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     roles::MODULE,
     routines::MODULE,
     sequences::MODULE,
+    server::ABSENT,
+    server::MODULE,
     types::MODULE,
 ];
 

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use expr::{Coercion, Expr};
 use model::catalog::{Distribution, Identity, Index, Relation, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
@@ -12,11 +11,12 @@ use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
 use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::routines::PG_PROC;
 use super::types::Traits;
+use crate::extents::Extent;
 use crate::listing::{is_table, is_view};
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
 use crate::snapshot::{columns, is_temp_schema};
-use crate::{Module, NULL, Snapshot, array, relation};
+use crate::{Module, NULL, Snapshot, any_array, array, relation};
 
 type System = crate::Relation<Snapshot>;
 
@@ -68,9 +68,9 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         },
         relfilenode: Oid = NO_OID,
         reltablespace: Oid = NO_OID,
-        relpages: Int4 = 0,
-        // PostgreSQL's way to say that it does not know.
-        reltuples: Float4 = -1.0,
+        relpages: Int4 = snapshot.extent(relation.id()).filter(|_| index.is_none()).map_or(0, Extent::pages),
+        // -1 is PostgreSQL's way to say that it does not know.
+        reltuples: Float4 = snapshot.extent(relation.id()).map_or(-1.0, |extent| f64::from(extent.rows as f32)),
         relallvisible: Int4 = 0,
         reltoastrelid: Oid = NO_OID,
         relhasindex: Bool = index.is_none() && !relation.indexes().is_empty(),
@@ -141,15 +141,7 @@ fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, T
 
 /// The text of an array that holds what older rows read as.
 fn missing_value(column: &TableColumn) -> Option<Value> {
-    let text_of = |value, ty| {
-        let cast = expr::coerce(Expr::Literal(value, ty), Type::Text, Coercion::Explicit).ok()?;
-        expr::evaluate_constant(&cast, &expr::Context::default()).ok()
-    };
-    let missing = Some(column.missing.clone()).filter(|missing| !missing.is_null())?;
-    match column.ty.array() {
-        Some(ty) => text_of(array(ty, [missing]), ty),
-        None => text_of(array(Type::TEXT_ARRAY, [text_of(missing, column.ty)?]), Type::TEXT_ARRAY),
-    }
+    any_array(column.ty, Some(column.missing.clone()).filter(|missing| !missing.is_null()))
 }
 
 pub(super) fn has_dropped_column(relation: &Relation, name: &str) -> bool {
@@ -237,6 +229,12 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let kind = if owned.identity.is_some() { 'i' } else { 'a' };
         found.push((class(owned.sequence), (own.0, own.1, owned.column.0), kind));
     }
+    // `pg_dump` puts a default after the sequences that it names.
+    for (column, default) in relation.columns().iter().filter_map(|column| Some((column, column.default.as_ref()?))) {
+        let address = (PG_ATTRDEF.heading.id, Some(ObjectId(default_id(relation.id(), column))), 0);
+        found.push((address, (own.0, own.1, column.number.0), 'a'));
+        found.extend(default.relations().map(|id| (address, class(id), 'n')));
+    }
     let caller = if relation.query().is_some() { rule } else { own };
     found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id), 0), 'n')));
     if let Some(query) = relation.query() {
@@ -296,7 +294,7 @@ const PG_MATVIEWS: System = relation!(pg_catalog.pg_matviews(12038), |snapshot|
     }
 );
 
-/// Nothing is counted, so every count is unknown. Tools join to it to learn a table's size, if they can.
+/// Tools join to it to learn a table's size. Nothing else is counted.
 const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(12157), |snapshot|
     for table in snapshot.catalog.tables() => {
         relid: Oid = table.id,
@@ -310,8 +308,8 @@ const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(121
         n_tup_upd: Int8 = NULL,
         n_tup_del: Int8 = NULL,
         n_tup_hot_upd: Int8 = NULL,
-        n_live_tup: Int8 = NULL,
-        n_dead_tup: Int8 = NULL,
+        n_live_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.rows),
+        n_dead_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.deleted_rows),
         n_mod_since_analyze: Int8 = NULL,
         n_ins_since_vacuum: Int8 = NULL,
         last_vacuum: TimestampTz = NULL,

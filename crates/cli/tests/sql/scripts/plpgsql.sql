@@ -290,3 +290,7 @@ CREATE FUNCTION upper(varchar) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$;
 SELECT upper('a'::varchar), upper('a'::text);
 CREATE MATERIALIZED VIEW like_stock AS SELECT * FROM stock WHERE false;
 ALTER TABLE stock ATTACH PARTITION like_stock FOR VALUES IN (9);
+DO $$ BEGIN PERFORM pg_advisory_xact_lock(7); IF NOT pg_try_advisory_lock(8) THEN RAISE 'taken'; END IF; END $$;
+SELECT pg_advisory_unlock(8), pg_advisory_unlock(7);
+CREATE FUNCTION field(payload jsonb, name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN payload ->> name; END $$;
+SELECT field('{"a": 1}', 'a'), field(jsonb_build_object('b', i), 'b') FROM generate_series(1, 2) i;

@@ -81,6 +81,7 @@ impl Lowering<'_> {
             Kind::VariableShowStmt(show) => Ok(session(session::show(show))),
             Kind::DiscardStmt(discard) => session::discard(discard).map(session),
             Kind::FetchStmt(fetch) => session::fetch(fetch).map(Statement::Fetch).map(session),
+            Kind::UnlistenStmt(_) => Ok(session(Statement::Unlisten)),
             Kind::ClosePortalStmt(close) => Ok(session(Statement::Close(non_empty(&close.portalname)))),
             Kind::DeallocateStmt(deallocate) => Ok(session(Statement::Deallocate(non_empty(&deallocate.name)))),
             Kind::PrepareStmt(prepare) => self.prepare(prepare).map(session),
