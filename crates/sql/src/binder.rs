@@ -10,13 +10,13 @@ use plan::Columns;
 use plan::logical::Logical;
 
 use crate::ast::MAX_DEPTH;
+use crate::calls::Calls;
 use crate::column_names::column_positions;
 use crate::deferred::Deferred;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
-use crate::routine::{Calls, calls_made_once};
 use crate::scope::{Clause, Cte, Level, Shape};
 use crate::sequence_uses::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
@@ -178,14 +178,7 @@ impl<'a> Binder<'a> {
 
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
         let command = parsed.command();
-        if let Some(variables) = &parsed.variables {
-            self.calls.variables = variables.clone();
-        }
-        if self.catalog.routines().next().is_some() {
-            self.calls.made_once = calls_made_once(command, &self.catalog);
-            self.calls.are_made_first = self.environment.runs_calls();
-            self.calls.results = parsed.results.iter().rev().cloned().collect();
-        }
+        self.begin_calls(parsed);
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
         self.check_volatile_reads()?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {

@@ -16,6 +16,7 @@ mod assertion;
 mod ast;
 mod binder;
 mod branches;
+mod calls;
 mod column_names;
 mod command;
 mod copy;

@@ -114,7 +114,7 @@ impl Binder<'_> {
             (None, _) => Returns::Outputs,
             (Some(ty), [_, _, ..]) if is_record(ty) => Returns::Outputs,
             (Some(ty), [only]) if !is_record(ty) && self.signature_type(ty)? == *only => Returns::Outputs,
-            (Some(ty), []) => match self.row_type(ty)? {
+            (Some(ty), []) => match self.named_row(ty)? {
                 Some(relation) => Returns::Row(relation.id()),
                 None => Returns::Value(self.signature_type(ty)?),
             },
@@ -129,7 +129,7 @@ impl Binder<'_> {
     }
 
     /// The table or view whose name is used as a type.
-    fn row_type(&self, written: &WrittenType) -> Result<Option<Relation>> {
+    fn named_row(&self, written: &WrittenType) -> Result<Option<Relation>> {
         match written {
             WrittenType::Named(named) if !named.is_array && type_name::resolve(named).is_err() => {
                 self.find_relation(&named.name.split('.').map(str::to_owned).collect_vec())
@@ -140,7 +140,7 @@ impl Binder<'_> {
 
     /// As in PostgreSQL, a length or a precision is dropped.
     fn signature_type(&self, written: &WrittenType) -> Result<SignatureType> {
-        refuse(self.row_type(written)?.is_some(), "a row as a parameter")?;
+        refuse(self.named_row(written)?.is_some(), "a row as a parameter")?;
         let ty = match written {
             WrittenType::Named(named) => match named.name.as_str() {
                 "anyelement" => return Ok(SignatureType::AnyElement),

@@ -8,48 +8,33 @@ mod interpreted;
 mod lookup;
 mod once;
 
-use std::collections::HashSet;
-
 use expr::Expr;
 pub(crate) use lookup::as_column;
 pub use lookup::{DeclaredType, callee_of, column_types};
 use model::catalog::Returns;
-use model::{ObjectId, Result, SqlError, SqlState};
-pub(crate) use once::calls_made_once;
+use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::invocation::{CallResult, Invocation};
 use crate::refusal::refuse;
 use crate::scope::{Clause, Field, Source};
 use crate::syntax::ast;
 use crate::variables::NameConflict;
-use crate::{Statement, Variables};
-
-/// What the binder keeps about the routines in one statement.
-#[derive(Default)]
-pub(crate) struct Calls {
-    pub variables: std::sync::Arc<Variables>,
-    /// The calls that PostgreSQL would make exactly once, by the addresses of their names.
-    pub made_once: HashSet<*const u8>,
-    /// The results that the session has given and that no call has taken yet, last first.
-    pub results: Vec<CallResult>,
-    /// Whether a session will make the pending call, and then bind the statement again.
-    pub are_made_first: bool,
-    /// What each call that stands for many has given, so that an equal call is an equal expression.
-    answered: Vec<(ObjectId, Vec<Expr>, CallResult)>,
-    /// The tables that the statement has read so far. A partition counts as its table.
-    pub tables_read: Vec<ObjectId>,
-    /// Those that inlined volatile functions read, each with whether it is read before any row is written.
-    pub volatile_reads: Vec<(ObjectId, bool)>,
-    /// The first call that has no result.
-    pub pending: Option<Invocation>,
-    /// The functions that are being inlined, outermost first.
-    pub inlining: Vec<ObjectId>,
-    pub has_any: bool,
-}
+use crate::{Parsed, Statement};
 
 impl Binder<'_> {
+    /// Takes what the session knows of a statement's variables and calls.
+    pub fn begin_calls(&mut self, parsed: &Parsed) {
+        if let Some(variables) = &parsed.variables {
+            self.calls.variables = variables.clone();
+        }
+        if self.catalog.routines().next().is_some() {
+            self.calls.made_once = once::calls_made_once(parsed.command(), &self.catalog);
+            self.calls.are_made_first = self.environment.runs_calls();
+            self.calls.results = parsed.results.iter().rev().cloned().collect();
+        }
+    }
+
     /// Binds a call in an expression, unless it is of a built-in function.
     pub fn user_function(&mut self, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
         if self.candidate_routines(name)?.is_empty() {

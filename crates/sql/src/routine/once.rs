@@ -11,7 +11,7 @@ use crate::syntax::{Command, CreateTable, TableContent};
 type Names = HashSet<*const u8>;
 
 /// Gives the addresses of their names.
-pub(crate) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
+pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
     match command {
         Command::Query(query)
         | Command::CreateTable(CreateTable { content: TableContent::Query { query, with_data: true, .. }, .. }) => {

@@ -1,0 +1,32 @@
+//! What the binder keeps about the calls of users' functions in one statement.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use expr::Expr;
+use model::ObjectId;
+
+use crate::invocation::{CallResult, Invocation};
+use crate::variables::Variables;
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    pub variables: Arc<Variables>,
+    /// The calls that PostgreSQL would make exactly once, by the addresses of their names.
+    pub made_once: HashSet<*const u8>,
+    /// The results that the session has given and that no call has taken yet, last first.
+    pub results: Vec<CallResult>,
+    /// Whether a session will make the pending call, and then bind the statement again.
+    pub are_made_first: bool,
+    /// What each call that stands for many has given, so that an equal call is an equal expression.
+    pub answered: Vec<(ObjectId, Vec<Expr>, CallResult)>,
+    /// The tables that the statement has read so far. A partition counts as its table.
+    pub tables_read: Vec<ObjectId>,
+    /// Those that inlined volatile functions read, each with whether it is read before any row is written.
+    pub volatile_reads: Vec<(ObjectId, bool)>,
+    /// The first call that has no result.
+    pub pending: Option<Invocation>,
+    /// The functions that are being inlined, outermost first.
+    pub inlining: Vec<ObjectId>,
+    pub has_any: bool,
+}
