@@ -273,4 +273,18 @@ None gave other rows, and no process that was inspected had panicked or passed i
 - **Seed 10014033 is not mended.** `predicate_pushdown` and `speculative_subqueries` were disabled, so a condition with subqueries that reads one table was tested above two joins on skewed keys.
   Operators had made about 200 million rows when it was stopped. Under default settings the statement takes under 0.1 s.
 
-So three runs of a million have given no wrong rows, but none has passed. Statements that are slow only because rules are disabled turn up about once in a million.
+Statements that are slow only because rules are disabled turn up about once in a million.
+
+### The tenth run failed, by two timeouts
+
+`eb91e7f8` ran on 16 VMs from seed 12000000. About 1,088,700 statements agreed, and none gave other rows.
+
+- **Seed 12002034.** `FETCH FIRST 0 ROWS WITH TIES` ran its whole input, which PostgreSQL never starts. It is now an empty result.
+- **Seed 12003019**, which was not mended. It takes about 2 s with motion buffers of one byte, and forced checkpoints ran it some ten times over on a busy VM.
+
+### The eleventh run failed, by one statement that should have been refused
+
+A release build of `77219dbe` ran on 8 VMs of 8 cores from seed 13000000. 1,015,972 answered queries agreed, and nothing crashed or hung.
+
+In **seed 13005251**, a subquery's column that USING had made was used outside an aggregate, and we answered where PostgreSQL gives 42803. The binder lets such a column stand for its definition when it checks a grouping,
+and did so beyond the query that made it. See `ungrouped_columns.sql`. My first fix forgot those columns one step too early, and refused four good statements of the scripts.
