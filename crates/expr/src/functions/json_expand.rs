@@ -80,7 +80,10 @@ fn column(r: Row<'_>) -> Result<Cell<'_>> {
 fn convert(node: Node, to: Type, clock: &Clock) -> Result<Cell<'static>> {
     let Some(contents) = node.text()? else { return Ok(Cell::Null) };
     match (node.kind(), to.element()) {
-        (_, None) if to == Jsonb => Ok(normal::to_string(&String::from_utf8_lossy(node.source()))?.into()),
+        // A string's escapes are spelt anew, even for a `json`.
+        (kind, None) if to == Jsonb || to == Json && kind == Kind::String => {
+            Ok(normal::to_string(&String::from_utf8_lossy(node.source()))?.into())
+        }
         (_, None) if to == Json => Ok(String::from_utf8_lossy(node.source()).into_owned().into()),
         (_, None) | (Kind::String, _) => Ok(text::read(&String::from_utf8_lossy(&contents), to, clock)?.into_owned()),
         (Kind::Array, _) if node.element(0).is_some_and(|first| first.kind() == Kind::Array) => {

@@ -37,7 +37,7 @@ impl Binder<'_> {
             JoinConstraint::Cross => Vec::new(),
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
-                count_outer_join(&mut sources, left.sources.len(), preserved);
+                self.count_outer_join(&mut sources, [&left, &right], preserved);
                 return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
             }
             JoinConstraint::Using { columns, .. } => columns.clone(),
@@ -50,7 +50,7 @@ impl Binder<'_> {
         let Using { condition, equal, merged, computed, rest } =
             self.using(&names, &left.sources, &right.sources, preserved)?;
         self.record_using(constraint, &equal, &computed);
-        count_outer_join(&mut sources, left.sources.len(), preserved);
+        self.count_outer_join(&mut sources, [&left, &right], preserved);
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());
             sources.iter_mut().for_each(|source| source.needs_qualifier = true);
@@ -67,6 +67,19 @@ impl Binder<'_> {
             sources.push(Source::anonymous([merged, rest].concat()));
         }
         Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?.extend(computed), sources })
+    }
+
+    /// Tells the items that this join may replace by NULLs, and the markers that have already been asked of them.
+    fn count_outer_join(&mut self, sources: &mut [Source], [left, right]: [&FromItem; 2], preserved: Preserved) {
+        let (own, others) = sources.split_at_mut(left.sources.len());
+        for (side, sources, other_side) in [(left, own, Preserved::Right), (right, others, Preserved::Left)] {
+            if preserved == other_side || preserved == Preserved::Both {
+                sources.iter_mut().for_each(|source| source.outer_joins += 1);
+                for presence in &mut self.level().presences {
+                    presence.outer_joins += usize::from(side.plan.outputs().contains(&presence.anchor));
+                }
+            }
+        }
     }
 
     fn using(&mut self, names: &[String], left: &[Source], right: &[Source], preserved: Preserved) -> Result<Using> {
@@ -146,14 +159,6 @@ impl Binder<'_> {
         } else {
             Err(SqlError::unsupported("FULL JOIN on a subquery about both sides"))
         }
-    }
-}
-
-/// The first `left` sources are those of the join's left side.
-fn count_outer_join(sources: &mut [Source], left: usize, preserved: Preserved) {
-    for (position, source) in sources.iter_mut().enumerate() {
-        let other_side = if position < left { Preserved::Right } else { Preserved::Left };
-        source.outer_joins += usize::from(preserved == other_side || preserved == Preserved::Both);
     }
 }
 

@@ -13,7 +13,7 @@ use plan::logical::{Logical, Series};
 use crate::binder::Binder;
 use crate::keywords::keyword_columns;
 use crate::refusal::refuse;
-use crate::scalar::{coerce_or, no_such_function};
+use crate::scalar::{coerce_or, is_null, no_such_function};
 use crate::scope::Clause;
 use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start, json_function};
 
@@ -167,7 +167,10 @@ impl Binder<'_> {
                 expr::call("(numbered)", vec![expr::call("array", values)?, place])
             }
             (_, Some(names @ [_, _, ..])) => {
-                self.record_of(names.iter().map(|name| name.to_string()).zip(values).collect(), None)
+                // The first field is NULL only once the set has ended, beside a longer one.
+                let has_ended = is_null(values[0].clone());
+                let record = self.record_of(names.iter().map(|name| name.to_string()).zip(values).collect(), None)?;
+                Ok(Expr::Case { branches: vec![(has_ended, Expr::null(record.ty()))], otherwise: Box::new(record) })
             }
             _ => Ok(values.remove(0)),
         }

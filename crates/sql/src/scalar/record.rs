@@ -97,6 +97,7 @@ impl Binder<'_> {
         if source.outer_joins == 0 {
             return Ok(record);
         }
+        refuse(source.row == WholeRow::OfJoin, "a whole row of a join that is inside an outer join")?;
         let anchor = source.fields.first().ok_or_else(|| SqlError::unsupported("a whole row without columns"))?.column;
         let outer_joins = source.outer_joins;
         let presences = &mut self.levels[depth].presences;
