@@ -180,7 +180,7 @@ impl<'a> Binder<'a> {
         let command = parsed.command();
         self.begin_calls(parsed);
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
-        self.check_volatile_reads()?;
+        self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
         }

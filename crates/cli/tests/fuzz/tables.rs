@@ -116,8 +116,10 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         filling.push(format!("ALTER TABLE {name} ADD h {} DEFAULT {default}", kind.types()[0]));
     }
     let mut key = Vec::new();
-    if distribution != "RANDOMLY" && (rows + files) % 5 < 2 {
-        let hashed: Vec<_> = distribution.split(['(', ')', ',', ' ']).collect();
+    let hashed: Vec<_> = distribution.split(['(', ')', ',', ' ']).collect();
+    // Equal documents may hash apart, so such a table is refused a key.
+    let hashes_json = columns.iter().any(|column| column.kind == Kind::Jsonb && hashed.contains(&column.sql.as_str()));
+    if distribution != "RANDOMLY" && !hashes_json && (rows + files) % 5 < 2 {
         key.extend((0..columns.len()).filter(|at| *at == 0 || hashed.contains(&columns[*at].sql.as_str())));
         let names: Vec<_> = key.iter().map(|at| columns[*at].sql.as_str()).collect();
         let nulls = if files == 3 { "NULLS NOT DISTINCT " } else { "" };

@@ -181,8 +181,13 @@ impl Key {
 /// A hash of each row's keys. Hashes with different seeds are independent of each other, and of the hash that picked the
 /// segment. An integer hashes alike at any width.
 pub fn hash_keys<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, seed: u64, rows: usize) -> Vec<u64> {
+    hash_comparable_keys(&keys.into_iter().map(comparable).collect::<Vec<_>>(), seed, rows)
+}
+
+/// The same for keys that have been made [`comparable`]. Doing that twice would make different numerics equal.
+pub fn hash_comparable_keys(keys: &[ArrayRef], seed: u64, rows: usize) -> Vec<u64> {
     let mut hashes = vec![mix(seed); rows];
-    keys.into_iter().for_each(|key| hash_into(key, seed, &mut hashes));
+    keys.iter().for_each(|key| hash_into(key, seed, &mut hashes));
     hashes
 }
 
@@ -202,7 +207,9 @@ fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
         Layout::I32 if nulls.is_none() => {
             mix_in(hashes, array.as_primitive::<Int32Type>().values(), |value| i64::from(value) as u64)
         }
-        _ => lanes(array).iter().for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
+        _ => lanes_of_comparable(array)
+            .iter()
+            .for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
     }
 }
 
@@ -275,13 +282,16 @@ pub fn lane_count(layout: Layout) -> usize {
 }
 
 pub fn lanes(array: &ArrayRef) -> Vec<Lane> {
+    lanes_of_comparable(&comparable(array))
+}
+
+fn lanes_of_comparable(array: &ArrayRef) -> Vec<Lane> {
     fn lane<T: ArrowPrimitiveType>(array: &ArrayRef, convert: impl Fn(T::Native) -> i64) -> Lane {
         array.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect::<Vec<_>>().into()
     }
     // A negative float's bits run backwards.
     let float = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
     let unsigned = |bits: u64| bits as i64 ^ i64::MIN;
-    let array = &comparable(array);
     match Layout::of(array) {
         Layout::Bool => {
             let mut ones = vec![1; array.len()];

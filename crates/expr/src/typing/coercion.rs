@@ -158,7 +158,15 @@ fn meet_all(construct: &str, types: impl IntoIterator<Item = Type>) -> Result<Ty
     let first = known.next().unwrap_or(Type::Text);
     known.try_fold(first, |a, b| {
         check_one_shape(&[a, b])?;
-        meet(a, b).map_or_else(|| fail!(DATATYPE_MISMATCH, "{construct} types {a} and {b} cannot be matched"), Ok)
+        // PostgreSQL has these in one category, and so finds out only later that they do not convert.
+        let is_opaque = |ty| matches!(ty, Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb);
+        match meet(a, b) {
+            Some(ty) => Ok(ty),
+            None if is_opaque(a) && is_opaque(b) => {
+                fail!(CANNOT_COERCE, "{construct} could not convert type {b} to {a}")
+            }
+            None => fail!(DATATYPE_MISMATCH, "{construct} types {a} and {b} cannot be matched"),
+        }
     })
 }
 

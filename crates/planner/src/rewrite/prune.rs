@@ -66,6 +66,7 @@ impl Pruner<'_> {
                 };
                 if changes_nothing
                     && !writes(right)
+                    && !(*kind == JoinKind::Left && right.has_effect())
                     && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
                 {
                     *node = left.take();

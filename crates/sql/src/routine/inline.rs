@@ -13,6 +13,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::lookup::Call;
 use super::once;
+use crate::Statement;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::invocation::Callee;
@@ -107,8 +108,13 @@ impl Binder<'_> {
     }
 
     /// In PostgreSQL, a volatile function sees the rows that its statement has written so far.
-    pub fn check_volatile_reads(&self) -> Result<()> {
-        let is_written = |table| self.targets.iter().any(|target| target.root == table);
+    pub fn check_volatile_reads(&self, statement: &Statement) -> Result<()> {
+        let write = match statement {
+            Statement::Explain { statement, .. } => return self.check_volatile_reads(statement),
+            Statement::Write(write) => write,
+            _ => return Ok(()),
+        };
+        let is_written = |table| write.targets.iter().any(|target| target.root == table);
         if self.calls.volatile_reads.iter().any(|&(table, is_first)| !is_first && is_written(table)) {
             return Err(SqlError::unsupported(
                 "reading a table in a volatile function, while its caller writes that table",

@@ -110,3 +110,5 @@ SELECT id, (SELECT jsonb_agg(e) FROM jsonb_array_elements(b) e WHERE e <> 'null'
 SELECT jsonb_path_query(b, '$.a') FROM docs;
 -- expect: 0A000
 SELECT b @? '$.a' FROM docs;
+SELECT CASE WHEN true THEN md5('')::uuid ELSE '1'::jsonb END;
+SELECT coalesce('1'::json, '1'::jsonb);

@@ -15,7 +15,7 @@ use model::Layout;
 use model::copying::positions_of;
 use model::dictionary::TextDictionary;
 
-use crate::rowset::key::{hash_keys, same_bytes};
+use crate::rowset::key::{hash_comparable_keys, same_bytes};
 use crate::rowset::{CACHED_ROWS, prefetch, short_text};
 
 /// Above every real code.
@@ -131,7 +131,7 @@ impl Coding {
                 }
             },
             Coding::Hashed { seed } => {
-                *codes = hash_keys(keys, *seed, rows);
+                *codes = hash_comparable_keys(keys, *seed, rows);
                 codes.iter_mut().for_each(|code| *code >>= 1);
                 for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
                     null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);

@@ -12,7 +12,7 @@ use model::distribution::hash_rows;
 use model::{Batch, Result};
 
 use super::spec::Side;
-use crate::rowset::key::hash_keys;
+use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::{PartitionStore, charge, next_runs};
 use crate::rowset::placement::{PARTITIONS, partition_of};
 use crate::rowset::scatter::Scatter;
@@ -77,7 +77,7 @@ impl Splitter {
             hash_rows(&keys, batch.rows())?.into_iter().map(partition_of).collect()
         } else {
             // Tables take their seeds from 0 upwards.
-            let hashes = hash_keys(&side.keys_of(batch), !self.partitions.depth, batch.rows());
+            let hashes = hash_comparable_keys(&side.keys_of(batch), !self.partitions.depth, batch.rows());
             let count = self.partitions.count();
             hashes.into_iter().map(|hash| one_of(count, hash)).collect()
         };

@@ -24,6 +24,9 @@ use crate::operators::rowwise::usual_batches;
 use crate::rowset::block::offsets;
 use crate::rowset::spool::compact;
 
+/// Even one collision of hashes is rare, so a fault in the hash must be what needs more tries than this.
+const MOST_SEEDS: usize = 32;
+
 /// A table that will be probed this many times for each of its rows is worth laying out for that.
 const OFTEN: f64 = 3.0;
 
@@ -148,7 +151,7 @@ impl BuildRows {
         let mut coding = Coding::choose(&self.extents, &spec.nulls_equal);
         let whole = Batch::new(concatenate(self.batches, self.columns, spec)?, self.rows);
         let keys = spec.build.keys_of(&whole);
-        loop {
+        for _ in 0..MOST_SEEDS {
             let (index, group_of, groups) =
                 Index::build(indexed_span(&coding, spec), self.rows, |first, count, codes| {
                     let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
@@ -160,6 +163,7 @@ impl BuildRows {
                 _ => return Ok(Grouped { whole, keys, coding, index, members }),
             }
         }
+        Err(model::SqlError::internal("two of a join's keys collide under every seed"))
     }
 
     pub fn into_table(self, spec: &JoinSpec, mut held: Reservation) -> Result<Table> {
