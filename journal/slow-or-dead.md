@@ -91,10 +91,39 @@ on a machine that was busy too. Each run has two clusters.
 so from among the clients' threads, in a starved process. A leader that is paused for seconds has to be replaced. So the test was wrong: it struck a fault that it had not listed. The copy is now made by a process
 of its own, which lets the host go after a second and tries again. The clients still have no excuse for that pause, and no limit changed.
 
+## An election that took 19.6 s
+
+One run of `faults --close`, on the tests' build at a load of 170, failed twice. When the leader's host was cut off, reads stopped for 20.5 s and commits for 22.6 s, against 4. When a plain host was killed, commits stopped for 3.5 s, against 3.
+No answer was wrong. **That run stands as a failure. We found no defect that explains it, and changed no limit, in the system or in the test.**
+
+We suspected the stretched limits, because one standby had woken from a pause ten seconds before the cut. That guess does not fit. Patience has no say in granting a vote, and one pause is forgotten in 8 s.
+**The evidence is that the whole machine stood still, for want of memory.**
+
+- In those 19.6 s, the three coordinators logged only at 6.5 s, from 13.5 to 14.1 s, and from 19.5 s. Then all three wrote within 3 ms of each other, although one was cut off from the rest. The election was won 0.1 s later.
+- Limits that have nothing to do with elections ran late too. On the old leader, a read of `gp_segment_configuration` took 14.1 s. It took 1.0 s in the run's 18 other slow cases.
+- Compilers on the same machine left 482 files from the minute before, 119 from the minute after, and none from those seconds. They have other gaps as long, so this alone says little.
+- Starting two minutes later, the kernel reported eight waits of 10 to 17 s for a page of memory. Shared memory held 111 of the machine's 125 GiB, there was no swap, and about 40 MiB was left to cache files, programs included.
+
+**This is inferred, not proved.** The kernel reported nothing for those very seconds, and a coordinator did not log its own delays. Nor can we explain why one standby logged at 6.5 s that it stood early, which it does only
+when its timers are prompt. It may have stalled between deciding and logging. A coordinator now logs `this coordinator was held up`, with the delay and its patience, whenever its timer is a second late.
+
+We staged both explanations in namespaces, with the recorded clients but without the close, at loads of 10 to 150. In each, the leader's host is paused for 6 or 7 s and woken, and then its successor's is cut off. Every run is shown.
+
+| Staged | Seconds to the election | To a read | To a commit |
+| --- | --- | --- | --- |
+| The cut comes 9.7 s after the waking, as in the failure | 1.6, 1.6, 1.8 | 1.7, 1.7, 1.8 | 2.9, 2.9, 3.1 |
+| It comes after 3 s | 1.6, 1.6, 1.6 | 1.6, 1.7, 1.7 | 2.9, 2.9, 2.9 |
+| After 9.7 s, and every host is then stopped for 6.4, 7 and 5.4 s. Counted from the end of that. | 1.0, 1.0, 1.0, 1.0 | 1.1, 1.1, 1.1, 1.1 | 3.3, 3.1, 3.3, 3.3 |
+
+So the pause alone delays nothing here, and once the standby that had been paused stood early and won. The stops give about what the failed run saw, where reads resumed 1.0 s, and commits 3.1 s, after the last silence.
+
+The miss of 3.5 s is not explained either. No election was involved, patience was 1, and the host was given up after 2.05 s, as designed. The rest went on starting four tails and finishing the first commit.
+
 ## What remains
 
 - The two statements that were still run again met the 5 s within which a process must be told a newcomer's proof. That limit keeps strangers from holding sockets, so it stays.
 - A coordinator whose control threads spin for ever is taken for starved, and is replaced only after 18 s.
 - A host that really stalls for 2 to 4 s, on an otherwise prompt cluster, now loses its roles where it used to keep them. Likewise the leader's, from 1.65 s.
+- For 8 s after a pause, a standby does not stand early, and waits for up to 4.6 s. If the leader is lost just then, and the other standby's log is the shorter, the aim of 4 s can be missed. That is read from the code, and was not seen.
 - A writer's session through a standby ends if that standby misses three checks. Those are now stretched too, which is the likeliest cause of a COPY that once lost its connection with no fault. That loss was never reproduced.
 - Nothing here was run on more than 48 hosts. A cut that no planned probe covers is checked only by a unit test.

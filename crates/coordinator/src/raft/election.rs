@@ -129,8 +129,12 @@ async fn hold_back_the_timer(punctuality: &Punctuality, raft: &Raft) -> Infallib
         raft.runtime_config().elect(punctuality.last_message().is_none_or(is_leader_silent));
         let due = Instant::now() + LOOK_EVERY;
         tokio::time::sleep_until(due).await;
-        punctuality.note_own_delay(due.elapsed());
-        if due.elapsed() >= PAUSE {
+        let delay = due.elapsed();
+        punctuality.note_own_delay(delay);
+        if delay >= PAUSE {
+            // Without this line, a log cannot tell a coordinator that chose to wait from one that did not run.
+            let patience = punctuality.patience();
+            tracing::info!(ms = delay.as_millis() as u64, ?patience, "this coordinator was held up");
             awake_since = Instant::now();
         }
     }
