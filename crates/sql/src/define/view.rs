@@ -46,7 +46,7 @@ impl Binder<'_> {
             None => {
                 let new = view(self.fresh_object());
                 // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
-                self.for_stored_text().expand_view(&new)?;
+                self.describing().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
             Some(Relation::View(old)) => {
@@ -66,7 +66,7 @@ impl Binder<'_> {
     }
 
     fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
-        let mut binder = self.for_stored_text();
+        let mut binder = self.describing();
         binder.expand_view(view)?;
         Ok(binder.stored_collations)
     }
@@ -85,7 +85,7 @@ impl Binder<'_> {
     /// Other views may read this one, so it can only gain columns at its end.
     fn check_replacement(&self, old: &Arc<View>, new: &[Field]) -> Result<()> {
         let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
-        let (_, fields) = self.for_stored_text().expand_view(old)?;
+        let (_, fields) = self.describing().expand_view(old)?;
         if new.len() < fields.len() {
             return invalid("cannot drop columns from view".to_owned());
         }

@@ -129,7 +129,8 @@ impl Binder<'_> {
 
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
-        if self.recorder.is_some() || !self.calls.are_made_first || !self.has_constant_arguments(call) {
+        let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
+        if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
         if call.is_made_once {

@@ -281,7 +281,8 @@ INSERT INTO numbered SELECT next_id(), generate_series(1, 3);
 SELECT add_one(), (SELECT max(next_id()) FROM generate_series(1, 2));
 -- expect: 0A000
 SELECT add_one(), generate_series(1, 3);
-SELECT * FROM add_one() WHERE false;
+-- expect: 0A000
+SELECT * FROM add_one() WHERE random() < 2;
 SELECT * FROM numbered;
 CREATE FUNCTION complain() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
 SELECT count(*) FROM (SELECT complain() FROM generate_series(1, 2)) q;

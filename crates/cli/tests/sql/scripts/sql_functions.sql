@@ -119,7 +119,9 @@ SELECT proname, pg_get_function_arguments(oid), pg_get_function_identity_argumen
   provolatile, proisstrict, proretset, prokind, pronargs, pronargdefaults, proargnames, proargmodes, obj_description(oid, 'pg_proc'),
   oid::regprocedure::text, pg_function_is_visible(oid)
 FROM pg_proc WHERE pronamespace = current_schema()::regnamespace ORDER BY 1, 2;
-SELECT pg_get_functiondef('since'::regproc), pg_get_functiondef('or_zero(int)'::regprocedure);
+SELECT pg_get_functiondef('since'::regproc); SELECT pg_get_functiondef('or_zero(int)'::regprocedure);
+-- expect: 0A000
+CREATE VIEW named_function AS SELECT 'since'::regproc::oid;
 SELECT routine_name, routine_type, data_type, external_language, is_deterministic FROM information_schema.routines
 WHERE routine_schema = current_schema() ORDER BY 1, 3;
 SELECT parameter_name, parameter_mode, data_type, ordinal_position FROM information_schema.parameters
