@@ -69,6 +69,12 @@ On an overloaded one they took a deck of `reconciliation` from between 82 and 98
 
 I first took the flat profile to mean that we were short of instructions, since two threads share each core. The last two rows say that it is as much the cache.
 
+## The shared hash hung a join
+
+The fuzzer's next long run stalled within a minute on six of eight machines. A join's keys have been made comparable before they are hashed, and the hash that it now shares with groupings did that again. For a `numeric` that loses
+bits, so two keys could collide under every seed, and the join tried one seed after another for ever, holding its thread. `SELECT count(*) FROM a JOIN a b USING (n)` over the numerics from 0 to 20,000 was enough. No script had
+so many such keys, the change had not been fuzzed, and a reading of it had missed this. A join now gives up after 32 seeds.
+
 ## Not done
 
 - The [list from before](partitioning-once.md#not-done) stands. By the profile, a grouping that feeds a join would save 2 to 3% of `reconciliation` by not storing its rows again.
