@@ -220,7 +220,8 @@ fn canonical(columns: &[Column]) -> String {
 
 /// A query of one row, which almost surely changes if any row of the relation does.
 pub fn digest(relation: &Relation) -> String {
-    let hash = format!("md5(concat({}))", canonical(&relation.columns).replace(", ", ", '|', "));
+    let values: Vec<_> = relation.columns.iter().map(|column| column.kind.canonical(&column.sql)).collect();
+    let hash = format!("md5(concat({}))", values.join(", '|', "));
     let number = "translate(left(hash, 8), 'abcdef', '123456')::int";
     format!(
         "SELECT count(*), sum({number}) FROM (SELECT {hash} AS hash FROM {} digested OFFSET 0) hashes",
