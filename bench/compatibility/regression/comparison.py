@@ -38,6 +38,7 @@ TOO_SLOW = "not comparable: PostgreSQL timed out"
 TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile; the answer is known to be right"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
+ONLY_GREENPLUM = "not comparable: Greenplum's own clause or function, which PostgreSQL lacks; NO ROW was compared"
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
 WITH_ALIASES = "once PostgreSQL's subqueries were given aliases"
 WITH_ARRAY_KEYS = "once PostgreSQL's FULL JOIN on IS NOT DISTINCT FROM was written as an equality of arrays"
@@ -243,6 +244,8 @@ class Pair:
         missing = re.fullmatch(r'relation "(?:pg_catalog\.)?(\w+)" does not exist', theirs.message)
         if not ours.error and missing and missing[1] in self.relations_only_ours:
             return Outcome(ONLY_OURS, detail)
+        if is_greenplums_own(sql, theirs):
+            return Outcome(ONLY_GREENPLUM, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
         if self.is_lacking(ours):
@@ -342,6 +345,14 @@ class Pair:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
             yield direction
             theirs.require("ROLLBACK TO unchanged")
+
+
+def is_greenplums_own(sql, theirs):
+    """Whether PostgreSQL failed only at something that Ledgerline takes from Greenplum."""
+    if theirs.error == "42883":
+        return bool(re.match(r"function (?:median|decode)\(", theirs.message))
+    partitions = r"alter\s+table\b.*\b(?:(?:add|alter|drop|exchange|rename|split|truncate)\s+(?:default\s+)?partition|subpartition\s+template|set\s+with)\b"
+    return theirs.error == "42601" and bool(re.match(rf"(?is){partitions}|copy\b.*\bfill\s+missing\s+fields", sql))
 
 
 def has_known_answer(sql, answer):
