@@ -288,3 +288,15 @@ A release build of `77219dbe` ran on 8 VMs of 8 cores from seed 13000000. 1,015,
 
 In **seed 13005251**, a subquery's column that USING had made was used outside an aggregate, and we answered where PostgreSQL gives 42803. The binder lets such a column stand for its definition when it checks a grouping,
 and did so beyond the query that made it. See `ungrouped_columns.sql`. My first fix forgot those columns one step too early, and refused four good statements of the scripts.
+
+### The twelfth run failed, and was not a million
+
+This was the first long run with partitions, keys, MERGE and `jsonb` together. It took three starts.
+
+1. `c70c943a` stalled within a minute, on [a join that never finished its table](cold-caches.md#the-shared-hash-hung-a-join). The generator also asked for partitions and keys of `jsonb`, which are refused, and one SQLSTATE differed.
+2. After 160,000 statements, a finding showed **a check that could not fail**. The digest of a table put its separators into the call that tidies a `jsonb`, so both servers refused it alike. No write to a table with such a column had been compared.
+3. A release build of `41bfe11d` ran on 10 VMs of 8 cores from seed 16000000. About 602,000 statements agreed, none gave other rows, and no process panicked. We stopped it there, since it had two findings, which are **not mended**:
+   - Seed 16005069 raises 21000 in a scalar subquery that stands behind a false condition on one row of VALUES. PostgreSQL seems to fold that condition while planning.
+   - Seed 16007050 timed out with 57014 under its switches, while it was making rows. Under default settings it takes 0.3 s.
+
+So twelve long runs have not given one that is clean. The fuzzer makes no functions, procedures, materialized views or external tables, and puts no whole row in a join's condition, where an independent review found wrong rows.

@@ -51,6 +51,9 @@ impl Lowering<'_> {
 
     pub(super) fn merge(&mut self, merge: &raw::MergeStmt) -> Result<Command> {
         refuse(merge.returning_clause.is_some(), "MERGE with RETURNING")?;
+        if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
+            return Err(syntax_error("WITH RECURSIVE is not supported for MERGE statement"));
+        }
         let source = self.table_reference(required(&merge.source_relation)?)?;
         let on = self.expr(required(&merge.join_condition)?)?;
         let mut clauses = Vec::<When>::new();
