@@ -244,7 +244,7 @@ class Pair:
         missing = re.fullmatch(r'relation "(?:pg_catalog\.)?(\w+)" does not exist', theirs.message)
         if not ours.error and missing and missing[1] in self.relations_only_ours:
             return Outcome(ONLY_OURS, detail)
-        if is_greenplums_own(sql, theirs):
+        if not ours.error and is_greenplums_own(sql, theirs):
             return Outcome(ONLY_GREENPLUM, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
