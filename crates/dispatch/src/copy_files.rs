@@ -98,8 +98,7 @@ impl Dispatch {
             let bucket = bucket.to_owned();
             let key = key.to_owned();
             let objects = tokio::task::spawn_blocking(move || copy::list_bucket(&bucket, &key)).await;
-            let objects =
-                objects.map_err(|error| SqlError::internal(format!("listing a bucket failed: {error}")))??;
+            let objects = objects.map_err(interconnect::task_failed)??;
             (copy::share_out_bucket(objects, segments, is_parquet), "bucket")
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
-use model::{Batch, ColumnNumber, ObjectId, Result, SqlError, Type, Value};
+use model::{Batch, ColumnNumber, ObjectId, Result, Type, Value};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -210,8 +210,7 @@ impl Rows {
                     return Ok(Some(piece));
                 }
                 // Only the task's outcome ends a result, since the channel also closes when the task panics.
-                let outcome =
-                    query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
+                let outcome = query.await.unwrap_or_else(|error| Err(interconnect::task_failed(error)));
                 self.source = RowsState::Ended(outcome.clone());
                 outcome.map(|()| None)
             }

@@ -15,6 +15,7 @@ mod mailbox;
 mod network;
 mod stalls;
 mod streams;
+mod tasks;
 mod tcp;
 mod watchdog;
 
@@ -22,5 +23,6 @@ pub use calls::CallError;
 pub use inbox::allowance;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams, without_large_dictionaries};
+pub use tasks::task_failed;
 pub use tcp::limit_backoff;
 pub use trust::Credentials;

@@ -74,7 +74,7 @@ impl Fetcher {
                 fetcher.under_way.lock().remove(&file.id);
                 result
             });
-            task.map(|ended| ended.map_err(|error| SqlError::internal(error.to_string()))?).boxed().shared()
+            task.map(|ended| ended.map_err(interconnect::task_failed)?).boxed().shared()
         };
         self.under_way.lock().entry(file.id).or_insert_with(start).clone()
     }

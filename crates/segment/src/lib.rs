@@ -140,5 +140,5 @@ fn as_lost_copy(segment: SegmentId, error: SqlError) -> SqlError {
 
 /// Runs something that uses the disk, away from the threads that answer heartbeats.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| SqlError::internal(error.to_string()))?
+    tokio::task::spawn_blocking(work).await.map_err(interconnect::task_failed)?
 }

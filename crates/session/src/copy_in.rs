@@ -131,7 +131,7 @@ impl Load<'_> {
             progress.rejected = written.rejected;
         });
         let outcome = round.task.await;
-        let mut finished = outcome.map_err(|error| SqlError::internal(format!("the load failed: {error}")))??;
+        let mut finished = outcome.map_err(interconnect::task_failed)??;
         let partitions = finished.reports.iter().map(|(_, report)| u64::from(report.storages_written));
         self.partitions.fetch_max(partitions.max().unwrap_or(0), Relaxed);
         let rows = finished.take_row_count().await?;

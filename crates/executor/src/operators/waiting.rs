@@ -1,7 +1,7 @@
 //! Work on a file that may be in a bucket. Waiting for the network there must not hold one of the workers' threads.
 
 use memory::Account;
-use model::{Result, SqlError};
+use model::Result;
 
 pub struct Waiter {
     /// `None` if the file is on this host.
@@ -26,6 +26,6 @@ impl Waiter {
         let Some(memory) = self.memory.clone() else { return work() };
         // The runtime's own state is no query's, and must not be unwound.
         let task = memory::charge_to_process(|| tokio::task::spawn_blocking(move || memory.step(work)));
-        task.await.map_err(|error| SqlError::internal(format!("a request to a bucket failed: {error}")))?
+        task.await.map_err(interconnect::task_failed)?
     }
 }

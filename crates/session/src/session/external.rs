@@ -138,5 +138,5 @@ impl Drop for Drafts {
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let outcome = tokio::task::spawn_blocking(work).await;
-    outcome.map_err(|error| SqlError::internal(format!("the export failed: {error}")))?
+    outcome.map_err(interconnect::task_failed)?
 }
