@@ -34,6 +34,9 @@ pub(crate) struct SequenceServer(Mutex<HashMap<u64, Arc<Served>>>);
 struct Served {
     view: ReadView,
     user: SequenceUser,
+    /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
+    /// overtake each other, which would leave `currval` with a value that was not the last.
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// A query is served until this is dropped.
@@ -59,7 +62,8 @@ impl SequenceServer {
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        self.0.lock().insert(query.number(), Arc::new(Served { view: view.clone(), user: user.clone() }));
+        let served = Served { view: view.clone(), user: user.clone(), turn: Default::default() };
+        self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
     }
 }
@@ -87,6 +91,7 @@ impl Served {
     async fn next(&self, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
         let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
         self.check_writable(sequence, "nextval()")?;
+        let _turn = self.turn.lock().await;
         let (runs, position) = self.count(sequence, CounterOperation::Advance(count)).await?;
         self.remember(id, position.last_value);
         self.user.drawn.lock().latest = Some(id);
@@ -104,6 +109,7 @@ impl Served {
             let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({bounds})");
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
+        let _turn = self.turn.lock().await;
         self.count(sequence, CounterOperation::Set(position)).await?;
         if position.is_called {
             self.remember(id, value);
