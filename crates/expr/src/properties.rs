@@ -68,6 +68,13 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_volatile))
     }
 
+    /// Whether it must be evaluated even if nothing uses its value, because it has an effect or moves a sequence.
+    pub fn runs_even_if_unused(&self) -> bool {
+        let moves_sequence =
+            |node: &Expr| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name));
+        self.has_effect() || self.any_node(moves_sequence)
+    }
+
     pub fn needs_coordinator(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::SystemFunctionCall { .. } | Expr::Cast { to: Type::Reg(_), .. }))
     }

@@ -294,6 +294,16 @@ impl Logical {
         self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
     }
 
+    /// Whether it has parts that PostgreSQL starts one after another, so that a write may store the rows of one
+    /// before the next is computed: the rows of a VALUES, or the branches of a UNION ALL.
+    pub fn has_successive_parts(&self) -> bool {
+        match self {
+            Logical::Values { rows, .. } => rows.len() > 1,
+            Logical::UnionAll { .. } => true,
+            other => other.inputs().into_iter().any(Logical::has_successive_parts),
+        }
+    }
+
     /// Whatever it reads from files or from its client.
     pub fn loads(&self) -> Vec<&CopyIn> {
         match self {

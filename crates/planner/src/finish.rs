@@ -75,9 +75,16 @@ impl Finisher {
         let computed: Option<Vec<_>> = match &path.operator {
             // What has an effect is computed even if nobody wants its value.
             Operator::Project(exprs) => {
-                let unwanted = exprs.iter().filter(|(column, expr)| !wanted.contains(&column.id) && expr.has_effect());
+                let unwanted =
+                    exprs.iter().filter(|(column, expr)| !wanted.contains(&column.id) && expr.runs_even_if_unused());
                 let all = columns.iter().chain(unwanted.map(|(column, _)| column)).copied().collect_vec();
                 (all.len() > columns.len()).then_some(all)
+            }
+            Operator::Values { columns: own, rows } => {
+                let effects =
+                    own.iter().enumerate().filter(|(i, _)| rows.iter().any(|row| row[*i].runs_even_if_unused()));
+                let all = columns.iter().chain(effects.map(|(_, column)| column)).copied().unique().collect_vec();
+                (all != columns).then_some(all)
             }
             // Only a projection may output a column twice.
             _ => (wanted.len() < columns.len()).then(|| columns.iter().copied().unique().collect()),

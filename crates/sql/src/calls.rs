@@ -22,7 +22,7 @@ pub(crate) struct Calls {
     pub answered: Vec<(ObjectId, Vec<Expr>, CallResult)>,
     /// The tables that the statement has read so far. A partition counts as its table.
     pub tables_read: Vec<ObjectId>,
-    /// Those that inlined volatile functions read, each with whether it is read before any row is written.
+    /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,

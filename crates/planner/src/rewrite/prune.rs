@@ -35,12 +35,14 @@ impl Pruner<'_> {
                 self.read.entry(*cte).or_default().extend(columns.iter().map(|(_, shared)| *shared));
             }
             Logical::Values { columns, rows } => {
-                let kept: Vec<bool> = columns.iter().map(|column| wanted.contains(&column.id)).collect();
+                let is_needed = |i: usize| rows.iter().any(|row| row[i].runs_even_if_unused());
+                let kept: Vec<bool> =
+                    (0..columns.len()).map(|i| wanted.contains(&columns[i].id) || is_needed(i)).collect();
                 rows.iter_mut().for_each(|row| retain_positions(row, &kept));
                 return retain_positions(columns, &kept);
             }
             Logical::Project { exprs, .. } => {
-                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.has_effect());
+                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.runs_even_if_unused());
                 wanted.clear();
             }
             Logical::Aggregate { keys, aggregates, .. } => {

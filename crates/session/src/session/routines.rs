@@ -149,8 +149,7 @@ impl Session {
             scope.callers_view = Some(view.clone());
         }
         if let Some(write) = write_of(statement).filter(|_| is_volatile) {
-            let has_several_rows = |node: &Logical| matches!(node, Logical::Values { rows, .. } if rows.len() > 1);
-            if !is_made_once || any_node(&write.query.root, &has_several_rows) {
+            if !is_made_once || write.query.root.has_successive_parts() {
                 scope.half_written.push(write.table.id);
                 for target in &write.targets {
                     scope.half_written.push(target.root);

@@ -115,7 +115,8 @@ impl Binder<'_> {
             _ => return Ok(()),
         };
         let is_written = |table| write.targets.iter().any(|target| target.root == table);
-        if self.calls.volatile_reads.iter().any(|&(table, is_first)| !is_first && is_written(table)) {
+        let may_follow_a_row = |is_read_once: bool| !is_read_once || write.query.root.has_successive_parts();
+        if self.calls.volatile_reads.iter().any(|&(table, once)| is_written(table) && may_follow_a_row(once)) {
             return Err(SqlError::unsupported(
                 "reading a table in a volatile function, while its caller writes that table",
             )

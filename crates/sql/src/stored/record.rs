@@ -325,14 +325,14 @@ impl Binder<'_> {
         self.read_literals_of(None, expr)
     }
 
-    /// Replaces each literal that needs the session by its value, so that it is noted only once.
-    /// Such a constant is stored by its name, which could later find another of the users' functions.
+    /// A `regproc` constant is stored by its name, which could later find another of the users' functions.
     fn names_users_function(&self, expr: &Expr) -> bool {
         let Expr::Cast { input, to: Type::Reg(Registry::Proc | Registry::Procedure), .. } = expr else { return false };
         let name = untyped_text(input).and_then(|text| crate::syntax::parse_name(text.split('(').next()?).ok()?.pop());
         name.is_some_and(|name| self.catalog.routines_named(&name).next().is_some())
     }
 
+    /// Replaces each literal that needs the session by its value, so that it is noted only once.
     fn read_literals_of(&mut self, column: Option<usize>, expr: &mut Expr) -> Result<()> {
         let mut names_function = false;
         expr.visit(&mut |part| names_function |= self.names_users_function(part));

@@ -283,6 +283,33 @@ SELECT add_one(), (SELECT max(next_id()) FROM generate_series(1, 2));
 SELECT add_one(), generate_series(1, 3);
 -- expect: 0A000
 SELECT * FROM add_one() WHERE random() < 2;
+-- A call is not dropped because nothing uses its value.
+-- expect: 0A000
+SELECT 1 FROM add_one() WHERE true;
+-- expect: 0A000
+SELECT 1 FROM add_one(), generate_series(1, 2);
+-- expect: 0A000
+SELECT count(*) FROM (SELECT add_one()) q;
+-- expect: 0A000
+SELECT count(*) FROM (VALUES (add_one()), (add_one())) v;
+-- expect: 0A000
+SELECT count(*) FROM (SELECT add_one() UNION ALL SELECT 1) q;
+-- expect: 0A000
+WITH q AS (SELECT add_one()) SELECT 1 FROM q;
+-- expect: 0A000
+INSERT INTO bounded SELECT i FROM add_one(), generate_series(1, 2) i;
+-- One that PostgreSQL never makes writes nothing.
+DO $$ BEGIN PERFORM add_one() WHERE false; END $$;
+-- A subquery among the rows of a VALUES changes nothing about what a function must see.
+CREATE FUNCTION next_ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT coalesce(max(id), 0) + 1 FROM numbered';
+CREATE FUNCTION following_id() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(id) + 1 FROM numbered); END $$;
+-- expect: 0A000
+INSERT INTO numbered VALUES (7, 1), ((SELECT next_id()), 2);
+-- expect: 0A000
+INSERT INTO numbered VALUES ((SELECT 7), 1), (following_id(), 2);
+-- expect: 0A000
+INSERT INTO numbered VALUES (7, 1), ((SELECT x FROM next_ids() x), 2);
+INSERT INTO numbered SELECT x, 3 FROM next_ids() x;
 SELECT * FROM numbered;
 CREATE FUNCTION complain() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
 SELECT count(*) FROM (SELECT complain() FROM generate_series(1, 2)) q;

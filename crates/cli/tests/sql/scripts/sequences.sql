@@ -153,3 +153,10 @@ SELECT has_sequence_privilege('long', 'USAGE'), has_sequence_privilege('long', '
 RESET ROLE;
 DROP OWNED BY sequence_clerk;
 DROP ROLE sequence_clerk;
+-- A number is drawn even if nothing uses it.
+CREATE SEQUENCE unused_numbers;
+SELECT count(*) FROM (SELECT nextval('unused_numbers')) q;
+SELECT 1 FROM (VALUES (nextval('unused_numbers')), (nextval('unused_numbers'))) v;
+SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT setval('unused_numbers', 10 * n) FROM generate_series(1, 3) n) q;
+SELECT nextval('unused_numbers');
