@@ -4,6 +4,7 @@
     python bench/robustness/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
     python bench/robustness/faults --segments-per-host 9            # 36 segments, which have relays without being asked
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
+    python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
@@ -26,7 +27,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial
+from faults import close, repertoire, soak, stalls, trial, with_features
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -99,6 +100,7 @@ parser.add_argument("--only", default="", help="a pattern for the faults to deal
 parser.add_argument("--segments-per-host", type=int, default=2)
 parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
+parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
@@ -108,6 +110,7 @@ arguments = parser.parse_args()
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    (soak if arguments.soak else close if arguments.close else stalls if arguments.stalls else trial).run(arguments, *json.loads(arguments.trial))
+    kind = soak if arguments.soak else close if arguments.close else stalls if arguments.stalls else with_features if arguments.features else trial
+    kind.run(arguments, *json.loads(arguments.trial))
 else:
     sys.exit(0 if run_trials(arguments) else 1)

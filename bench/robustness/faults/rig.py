@@ -105,13 +105,16 @@ def traced(pids, calls, injection, path=None):
 
 
 class Rig:
-    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE, segments_per_host=2):
+    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE, segments_per_host=2, has_load_folder=False):
         self.program, self.folder, self.supervisors = program, Path(folder), {}
         self.peaks, self.panics, self.patience = Counter(), set(), patience
         self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
         sh("ip link add name switch address 02:00:00:00:02:00 type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
         config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
+        if has_load_folder:
+            self.disk("shared").mkdir(parents=True)
+            config += f'load_folder = "{self.disk("shared")}"\n'
         for host in HOSTS:
             self.plug_in(host)
             self.disk(host).mkdir(parents=True, exist_ok=True)

@@ -33,12 +33,13 @@ def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
         status = fault.await_recovery()
 
 
-def conclude(rig, recording, faults, problems):
+def conclude(rig, recording, faults, problems, other_tally=()):
     """Writes the verdict where `__main__` looks for it."""
     (rig.folder / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
     verdict = judge(recording.lines, faults)
     (rig.folder / "report.txt").write_text(verdict.report() + "\n")
     problems += verdict.problems()
+    verdict.tally.update(other_tally)
     summary = {"problems": problems, "tally": verdict.tally, "outages": verdict.outages, "peaks": rig.peaks}
     (rig.folder / "verdict.json").write_text(json.dumps(summary))
 

@@ -1,0 +1,133 @@
+"""One of each writer, a reader and an exporter of snapshots on every coordinator. They never leave it, and judge nothing."""
+
+import itertools
+import time
+from contextlib import contextmanager
+
+import psycopg
+from promises.clients import LAST_READ_PATIENCE, Client, Recording, now
+
+from . import work
+
+
+class Write:
+    """What a writer of `work` has to work with. `line["steps"]` are its transactions, of which only a procedure has several."""
+
+    def __init__(self, client, line, coordinator):
+        self.client, self.line, self.coordinator, self.random = client, line, coordinator, client.random
+        self.number = self.add_step()
+        self.effects = line["steps"][0]["effects"]
+        self.mark = f"INSERT INTO feature_marks SELECT {self.number}, generate_series(1, {work.MARK_LINES})"
+
+    def add_step(self):
+        self.line["steps"].append({"number": next(self.client.recording.numbers), "effects": {}})
+        return self.line["steps"][-1]["number"]
+
+    def choose(self, *ways):
+        self.line["how"] = self.random.choice(ways)
+        return self.line["how"]
+
+    def run(self, sql):
+        self.line["at"] = sql[:60]
+        return self.client.connection.execute(sql)
+
+    def value(self, sql):
+        return self.run(sql).fetchone()[0]
+
+    def copy(self, table, rows):
+        self.line["at"] = f"COPY {table}"
+        with self.client.connection.cursor() as cursor:
+            with cursor.copy(f"COPY {table} FROM STDIN") as copy:
+                for row in rows:
+                    copy.write_row(row)
+            return cursor.rowcount
+
+    def conclude(self, sql):
+        self.line["commit_sent"] = now()
+        self.line["tag"] = "ROLLBACK" if self.run(sql).statusmessage == "ROLLBACK" else "COMMIT"
+
+    @contextmanager
+    def transaction(self, isolation="READ COMMITTED"):
+        self.run(f"BEGIN ISOLATION LEVEL {isolation}")
+        yield
+        self.run(self.mark)
+        self.run("ROLLBACK") if self.random.random() < 0.05 else self.conclude("COMMIT")
+
+    def commit(self, sql):
+        """In a block, or else without BEGIN, where the server may run it again unseen."""
+        if self.random.random() < 0.5:
+            with self.transaction():
+                self.run(sql)
+        else:
+            self.conclude(f"WITH mark AS ({self.mark}) {sql}" if sql.startswith(("INSERT", "UPDATE")) else f"{sql}; {self.mark}")
+
+
+def keep_writing(client, writer, coordinator):
+    for _ in client.turns(work.WRITERS[writer]):
+        with client.operation("write", kind=writer.__name__, steps=[]) as line:
+            writer(Write(client, line, coordinator))
+        if "error" in line and "holds_lock" in line and client.connection:
+            client.disconnect()
+
+
+def everything(client):
+    return sorted(map(list, client.rows(work.EVERYTHING)))
+
+
+def keep_reading(client):
+    for _ in client.turns(1.5):
+        with client.operation("read") as line:
+            line["rows"] = everything(client)
+
+
+def share_snapshots(client):
+    """The import is recorded as an operation of its own, on any coordinator."""
+    importers = [Client(client.recording, f"{client.name} to {host}", [(host, port)]) for host, port in client.recording.addresses]
+    for _ in client.turns(3):
+        with client.operation("read") as line:
+            client.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            [[line["exported"]]] = client.rows("SELECT pg_export_snapshot()")
+            line["rows"] = everything(client)
+            time.sleep(client.random.uniform(0, 2))
+            importer = client.random.choice(importers)
+            if importer.connect():
+                with importer.operation("import", snapshot=line["exported"], exported_rows=line["rows"]) as imported:
+                    importer.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                    importer.connection.execute(f"SET TRANSACTION SNAPSHOT '{line['exported']}'")
+                    imported["imported_rows"] = everything(importer)
+                if importer.connection:
+                    importer.disconnect()
+            client.connection.execute("COMMIT")
+
+
+def read_once(client):
+    deadline, line = now() + LAST_READ_PATIENCE, {}
+    while "rows" not in line and now() < deadline:
+        if client.connection or client.connect():
+            with client.operation("read") as line:
+                line["rows"] = everything(client)
+
+
+class Features(Recording):
+    """Runs them for the length of a `with` block. The cluster must be new to them, and have an empty load folder that all its hosts share."""
+
+    def __enter__(self):
+        with psycopg.connect(self.dsn, autocommit=True) as connection:
+            connection.execute(work.SCHEMA)
+        self.file, self.numbers = open(self.path, "w"), itertools.count()
+        self.start("first reader", self.addresses, read_once)
+        self.threads[-1].join()
+        for number, address in enumerate(self.addresses):
+            self.start(f"reader {number}", [address], keep_reading)
+            self.start(f"exporter {number}", [address], share_snapshots)
+            for writer in work.WRITERS:
+                self.start(f"{writer.__name__} {number}", [address], keep_writing, writer, number)
+        return self
+
+    def __exit__(self, *_):
+        self.ending.set()
+        for thread in self.threads:
+            thread.join()
+        self.start("last reader", self.addresses, read_once)
+        self.threads[-1].join()
+        self.file.close()
