@@ -70,9 +70,11 @@ impl Expr {
 
     /// Whether it must be evaluated even if nothing uses its value, because it has an effect or moves a sequence.
     pub fn runs_even_if_unused(&self) -> bool {
-        let moves_sequence =
-            |node: &Expr| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name));
-        self.has_effect() || self.any_node(moves_sequence)
+        self.has_effect() || self.moves_sequence()
+    }
+
+    pub fn moves_sequence(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
 
     pub fn needs_coordinator(&self) -> bool {

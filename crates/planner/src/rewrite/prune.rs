@@ -11,11 +11,15 @@ use plan::CopyOrigin;
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 
 use super::outer_joins::{equated_columns, is_unique};
-use super::writes;
+use super::{contains, writes};
 use crate::scalar::{ColumnSet, columns_of, ids};
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
     Pruner { rules, read: HashMap::new() }.prune(root, wanted);
+}
+
+fn runs_even_if_unused(node: &Logical) -> bool {
+    node.exprs().into_iter().any(expr::Expr::runs_even_if_unused)
 }
 
 struct Pruner<'a> {
@@ -27,6 +31,11 @@ struct Pruner<'a> {
 impl Pruner<'_> {
     /// `wanted` may also hold columns that the node does not have.
     fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
+        if matches!(node, Logical::Aggregate { .. } | Logical::Window { .. } | Logical::GroupingSets { .. })
+            && runs_even_if_unused(node)
+        {
+            wanted.extend(ids(&node.outputs()));
+        }
         match node {
             Logical::Scan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
             Logical::SystemScan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
@@ -68,7 +77,7 @@ impl Pruner<'_> {
                 };
                 if changes_nothing
                     && !writes(right)
-                    && !(*kind == JoinKind::Left && right.has_effect())
+                    && (matches!(kind, JoinKind::Mark { .. }) || !contains(right, &runs_even_if_unused))
                     && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
                 {
                     *node = left.take();

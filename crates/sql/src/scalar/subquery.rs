@@ -53,6 +53,12 @@ impl Binder<'_> {
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let (plan, _) = self.subquery(query)?;
+        // PostgreSQL evaluates such a call for no row, one or many, depending on the subquery's form.
+        let mut moves_sequence = false;
+        plan.visit(&mut |node| moves_sequence |= node.exprs().into_iter().any(Expr::moves_sequence));
+        if moves_sequence {
+            return Err(SqlError::unsupported("nextval or setval inside EXISTS"));
+        }
         Ok(self.mark(plan, Expr::TRUE))
     }
 

@@ -160,3 +160,11 @@ SELECT 1 FROM (VALUES (nextval('unused_numbers')), (nextval('unused_numbers'))) 
 SELECT nextval('unused_numbers');
 SELECT count(*) FROM (SELECT setval('unused_numbers', 10 * n) FROM generate_series(1, 3) n) q;
 SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) FROM generate_series(1, 3)) q;
+SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) OVER () FROM generate_series(1, 3)) q;
+SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT (SELECT nextval('unused_numbers'))) q;
+SELECT nextval('unused_numbers');
+-- expect: 0A000
+SELECT EXISTS (SELECT setval('unused_numbers', 1) FROM generate_series(1, 3));
