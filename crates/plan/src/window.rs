@@ -123,6 +123,17 @@ impl Window {
     exprs!(exprs, iter);
     exprs!(exprs_mut, iter_mut, mut);
 
+    /// The results of the calls that must be made even if nothing uses them.
+    pub fn unconditional_results(&self) -> Vec<Column> {
+        let alone = |call: &(Column, WindowCall)| Window {
+            partition_by: Vec::new(),
+            order_by: Vec::new(),
+            calls: vec![call.clone()],
+        };
+        let calls = self.calls.iter().filter(|call| alone(call).exprs().into_iter().any(Expr::runs_even_if_unused));
+        calls.map(|(column, _)| *column).collect()
+    }
+
     /// If a partition can be cut along its order and computed in pieces: how many rows from each end of every other
     /// piece that takes, besides counts and totals of the rows between. It is at least 1.
     pub fn edge_rows(&self) -> Option<u32> {

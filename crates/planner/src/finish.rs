@@ -86,11 +86,8 @@ impl Finisher {
                 let all = columns.iter().chain(effects.map(|(_, column)| column)).copied().unique().collect_vec();
                 (all != columns).then_some(all)
             }
-            Operator::Window(window) | Operator::PiecewiseWindow(plan::physical::PiecewiseWindow { window, .. })
-                if window.exprs().into_iter().any(|expr| expr.runs_even_if_unused()) =>
-            {
-                let calls = window.calls.iter().map(|(column, _)| column);
-                let all = columns.iter().chain(calls).copied().unique().collect_vec();
+            Operator::Window(window) | Operator::PiecewiseWindow(plan::physical::PiecewiseWindow { window, .. }) => {
+                let all = columns.iter().copied().chain(window.unconditional_results()).unique().collect_vec();
                 (all != columns).then_some(all)
             }
             // Only a projection may output a column twice.

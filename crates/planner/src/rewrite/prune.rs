@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 
+use expr::Expr;
 use model::{Rule, Rules};
 use plan::CopyOrigin;
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
@@ -18,8 +19,21 @@ pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
     Pruner { rules, read: HashMap::new() }.prune(root, wanted);
 }
 
-fn runs_even_if_unused(node: &Logical) -> bool {
-    node.exprs().into_iter().any(expr::Expr::runs_even_if_unused)
+fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
+    exprs.into_iter().any(Expr::runs_even_if_unused)
+}
+
+/// The results of the scalar subqueries, joined at the top of `node`, that must run even if nothing uses them.
+/// The expression that reads one is kept, and not just its join, since that decides for which rows it runs.
+fn subqueries_with_effects(mut node: &Logical) -> ColumnSet {
+    let mut results = ColumnSet::default();
+    while let Logical::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark { .. }), left, right, .. } = node {
+        if *kind == JoinKind::Single && contains(right, &|node| any_runs_unused(node.exprs())) {
+            results.extend(ids(&right.outputs()));
+        }
+        node = left;
+    }
+    results
 }
 
 struct Pruner<'a> {
@@ -31,11 +45,6 @@ struct Pruner<'a> {
 impl Pruner<'_> {
     /// `wanted` may also hold columns that the node does not have.
     fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
-        if matches!(node, Logical::Aggregate { .. } | Logical::Window { .. } | Logical::GroupingSets { .. })
-            && runs_even_if_unused(node)
-        {
-            wanted.extend(ids(&node.outputs()));
-        }
         match node {
             Logical::Scan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
             Logical::SystemScan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
@@ -50,15 +59,20 @@ impl Pruner<'_> {
                 rows.iter_mut().for_each(|row| retain_positions(row, &kept));
                 return retain_positions(columns, &kept);
             }
-            Logical::Project { exprs, .. } => {
-                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.runs_even_if_unused());
+            Logical::Project { input, exprs } => {
+                let effects = subqueries_with_effects(input);
+                let reads_effect = |expr: &Expr| !effects.is_empty() && !columns_of([expr]).is_disjoint(&effects);
+                exprs.retain(|(column, expr)| {
+                    wanted.contains(&column.id) || expr.runs_even_if_unused() || reads_effect(expr)
+                });
                 wanted.clear();
             }
             Logical::Aggregate { keys, aggregates, .. } => {
-                aggregates.retain(|(column, _)| wanted.contains(&column.id));
+                aggregates.retain(|(column, call)| wanted.contains(&column.id) || any_runs_unused(call.exprs()));
                 wanted = ids(keys);
             }
             Logical::Window { input, window } => {
+                wanted.extend(ids(&window.unconditional_results()));
                 window.calls.retain(|(column, _)| wanted.contains(&column.id));
                 if window.calls.is_empty() {
                     *node = input.take();
@@ -77,7 +91,7 @@ impl Pruner<'_> {
                 };
                 if changes_nothing
                     && !writes(right)
-                    && (matches!(kind, JoinKind::Mark { .. }) || !contains(right, &runs_even_if_unused))
+                    && !(*kind == JoinKind::Left && contains(right, &|node| any_runs_unused(node.exprs())))
                     && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
                 {
                     *node = left.take();
@@ -117,7 +131,7 @@ impl Pruner<'_> {
                 wanted.extend(replaces.iter().flat_map(|old| [old.segment_id.id, old.row_id.id]));
             }
             Logical::GroupingSets { keys, aggregates, .. } => {
-                aggregates.retain(|(column, _)| wanted.contains(&column.id));
+                aggregates.retain(|(column, call)| wanted.contains(&column.id) || any_runs_unused(call.exprs()));
                 wanted = keys.iter().map(|(_, grouped)| grouped.id).collect();
             }
             // Under a reject limit, which rows are left out must not depend on the columns that are used.
