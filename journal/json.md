@@ -45,6 +45,6 @@ That reads every column and sorts the rows.
 PostgreSQL's regression SQL found that `row_to_json(i)` ignores the column aliases of a table, that a whole row has its table's type and not `record`, and that `text(row)` is no cast.
 Of the 1,523 statements in `json.sql`, `jsonb.sql` and `json_encoding.sql`, 991 have the same answer or error, none differs, 463 are refused, and the rest cannot be compared.
 A primary key of `jsonb` let `1.0` and `1.00` both in, because rows are spread by their bytes and a key is checked on each segment. So did one of `numeric[]`. Such a table is now refused.
-`bench/benchmarks/payloads.py` ran once on a release build of `41bfe11d`, on a busy machine. Its 20 cases gave DuckDB's answers, in 1.06 times its processor time by the geometric mean. Those that extract a value or test for one took 0.5 to 1.1 times.
+`bench/benchmarks/payloads.py` ran once on a release build of `41bfe11d`, on a busy machine. Its 20 cases gave DuckDB's answers, in 1.06 times its processor time by the geometric mean. Those that extract a value or test for one took 0.5 to 1.1 times. **That flattered us:** [three runs on a quiet machine](speed.md#json-2e1dfe68-2-million-payloads) gave 1.8 to 2.0 times, with 5 or 6 cases over twice.
 Three took over twice as long: reading a payload as text (4.2), building objects (2.5) and casting text to `jsonb` (2.2).
 Adding `jsonb - text` made `'1' - '1'` resolve, which showed that we guessed unknown operands one at a time where PostgreSQL guesses all or none.

@@ -55,3 +55,8 @@ In the merges, about half of them update a row. *Recent* keys lie around the tab
 | ON CONFLICT DO UPDATE | 80 | 90 | 100 | 320 |
 
 So a recent night costs the same in a table ten times the size, and a scattered one does not. The key adds 18% to a first load of 20 million rows, and 3 to 5 ms to the 6 or 7 that one row takes.
+
+## `currval` after a parallel INSERT
+
+One run of the SQL tests in three gave a `currval` of 79,563 for 80,060. Segments draw at once, the leader's replies overtook each other, and the session remembered whichever came last.
+A query's draws now take turns. That costs a trip to the leader for each batch, one after another, and was not timed. The test that found it catches the race only now and then.

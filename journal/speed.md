@@ -282,3 +282,155 @@ waited 54 processor seconds for the VM's host. A run lasts only some 40 seconds.
 ```sh
 bench/benchmarks/close.py --rows 100000000 --via sql --decks 25 --idle-sessions 260 --seed 73 --draw 873
 ```
+
+## Scattered keys, wide rows and JSON, on a quiet machine
+
+Every run here had 40 clients on 32 threads of an AMD EPYC with 125 GB. Ledgerline ran as 4 hosts of 2 segments, from a plain
+`cargo build --release`, with the writer and the auditor on. DuckDB 2.0.1 had 90 GiB and no writer. The two sides ran in turn, three times
+each, with no warm-up. A seed had one load and one draw of queries, which all its runs shared. Each of our answers was compared with
+DuckDB's to the same text, which was computed once and kept. Waits are in seconds.
+
+### Scattered keys and the reconciliation (`5238504a`, seed 187)
+
+In all nine of our runs no answer was wrong, no query failed, and no process went over its cap or restarted.
+
+| Workload | Ledgerline, median | DuckDB, median | Ratio | Round by round | Aim | |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| `scattered`, 100 million events | 267,658 | 120,547 | 2.22 | 2.66; 2.22; 2.26 | 2.5 | **missed** |
+| `reconciliation`, 30 million | 130,498 | 64,370 | 2.03 | 2.24; 1.93; 2.03 | 2 | met narrowly, in short runs |
+| `reconciliation_aside`, 30 million | 115,103 | 83,046 | 1.39 | 1.51; 1.46; 1.33 | 1.5 | **missed** |
+
+**Every run was shorter than the two minutes that the aims ask for**: those of `scattered` by a little, the others by much.
+The reconciliation's margin is smaller than the spread between runs. DuckDB's first round was its slowest on all three workloads, and
+in its first run of `scattered` it lost 12 processor seconds to the VM's host. No other run lost more than 2.
+
+| Workload | System | Queries | Round | Length, s | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary, MiB | All processes, MiB |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `scattered` | Ledgerline | 8,500 | 1 | 118 | 259,729 | 0.024 | 3.56 | 1.157 | 203 | 2,013 |
+| | | | 2 | 114 | 267,658 | 0.024 | 3.56 | 1.154 | 198 | 1,992 |
+| | | | 3 | 109 | 281,901 | 0.022 | 3.46 | 0.988 | 198 | 2,006 |
+| | DuckDB | 3,200 | 1 | 118 | 97,608 | 0.793 | 10.35 | | | 17,804 |
+| | | | 2 | 96 | 120,547 | 0.719 | 8.43 | | | 18,583 |
+| | | | 3 | 92 | 124,839 | 0.679 | 8.03 | | | 18,701 |
+| `reconciliation` | Ledgerline | 1,200 | 1 | 35 | 122,551 | 0.099 | 5.94 | 0.191 | 200 | 1,991 |
+| | | | 2 | 33 | 130,755 | 0.086 | 5.58 | 0.189 | 199 | 1,997 |
+| | | | 3 | 33 | 130,498 | 0.103 | 5.55 | 0.194 | 196 | 1,984 |
+| | DuckDB | 1,200 | 1 | 79 | 54,716 | 2.279 | 22.33 | | | 30,845 |
+| | | | 2 | 64 | 67,789 | 1.746 | 17.15 | | | 31,237 |
+| | | | 3 | 67 | 64,370 | 1.800 | 18.10 | | | 31,149 |
+| `reconciliation_aside` | Ledgerline | 600 | 1 | 19 | 111,731 | 0.822 | 6.11 | 0.156 | 199 | 1,989 |
+| | | | 2 | 18 | 121,063 | 0.795 | 5.69 | 0.466 | 200 | 1,982 |
+| | | | 3 | 19 | 115,103 | 0.775 | 5.88 | 0.192 | 200 | 1,989 |
+| | DuckDB | 600 | 1 | 29 | 73,858 | 1.176 | 15.47 | | | 23,823 |
+| | | | 2 | 26 | 83,046 | 1.053 | 14.89 | | | 25,206 |
+| | | | 3 | 25 | 86,463 | 0.902 | 13.46 | | | 24,918 |
+
+On `scattered`, DuckDB ran the first 32 of our 85 decks, so that both sides ran for about as long. There our writer's commits took
+about a second: their median was 0.69 to 0.91 s, against 0.14 to 0.16 on the reconciliation.
+
+These commands run the same queries. They take longer, because they compute the reference's answers again for each run.
+
+```sh
+both() {    # workload, rows, seed, our decks, DuckDB's decks
+    same="--workload bench/workloads/$1 --rows $2 --seed $3 --draw $3"
+    for round in 1 2 3; do
+        bench/workloads/closebench.py run check --dsn duckdb --duckdb-memory 90GiB $same --decks $5
+        bench/benchmarks/close.py --dir /tmp/${1%_aside} --via sql $same --decks $4
+    done
+}
+both scattered 100000000 187 85 32
+both reconciliation 30000000 187 12 12
+both reconciliation_aside 30000000 187 6 6
+```
+
+### The close against `2ae11d2` (`5238504a`, seed 188)
+
+100 million events and 5,000 queries a run. **The runs lasted 54 to 80 seconds, not two minutes.** All six had no wrong answer, no failure,
+and no process over its cap or restarted. The medians are 330,987 and 238,822, or **1.39 times: the aim of 1.2 is met**, and so is
+that of no worse a short p95 or p99. The old build lost more to the VM's host. In the third round, where neither lost much, the ratio was 1.34.
+Our slowest run is 1.24 times the old build's quickest.
+
+| Build | Round | Length, s | Queries/hour | Short p95 | Short p99 | All p99 | Writer p95 | Worst primary, MiB | Processor s lost to the host |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `2ae11d2` | 1 | 80 | 224,855 | 0.041 | 0.059 | 9.70 | 0.305 | 204 | 35 |
+| | 2 | 75 | 238,822 | 0.040 | 0.076 | 9.30 | 0.291 | 201 | 14 |
+| | 3 | 73 | 247,925 | 0.040 | 0.056 | 8.84 | 0.286 | 204 | 2 |
+| `5238504a` | 1 | 54 | 334,798 | 0.024 | 0.055 | 2.96 | 0.210 | 197 | 0 |
+| | 2 | 58 | 308,350 | 0.026 | 0.060 | 2.98 | 0.235 | 196 | 26 |
+| | 3 | 54 | 330,987 | 0.025 | 0.056 | 2.96 | 0.195 | 194 | 1 |
+
+```sh
+bench/benchmarks/close.py --ledgerline PROGRAM --dir DIR --rows 100000000 --via sql --seed 188 --draw 188 --decks 50
+```
+
+### The wide queries kept aside (`5238504a`, 3 million rows, seed 188)
+
+Each query ran alone, with no writer, and was timed on its second execution. **The aim that none takes over 3 times DuckDB's processor time
+is missed**, by one query of 18: `morning_backlog` took 4.4, 2.4 and 4.0 times. No other passed 1.2. After each round, one deck of the set
+ran with 40 clients and the writer: no answer was wrong, none failed, and every cap held.
+
+| Query | Our processor ms | DuckDB's | Ratio of medians |
+| --- | --- | --- | ---: |
+| `morning_backlog` | 79; 83; 76 | 18; 34; 19 | 4.16 |
+| `emissions_statement` | 361; 358; 376 | 341; 368; 319 | 1.06 |
+| `unhappy_customers` | 108; 114; 109 | 135; 158; 129 | 0.81 |
+| `complaint_words` | 1,765; 1,752; 1,801 | 2,443; 2,417; 2,806 | 0.72 |
+| `order_history` | 15; 15; 15 | 20; 22; 26 | 0.68 |
+| `campaign_sections` | 1,864; 1,780; 1,792 | 3,272; 3,315; 3,318 | 0.54 |
+| `exception_to_delivery` | 373; 390; 382 | 648; 717; 790 | 0.53 |
+| `caller_parcels` | 100; 108; 100 | 197; 170; 227 | 0.51 |
+| `slowest_arrivals` | 176; 186; 175 | 350; 503; 373 | 0.47 |
+| `items_by_gate` | 1,576; 1,523; 1,556 | 3,871; 3,902; 3,937 | 0.40 |
+| `column_coverage` | 191; 192; 187 | 846; 889; 1,018 | 0.21 |
+| `largest_shipper_extremes` | 331; 362; 338 | 2,028; 2,092; 2,222 | 0.16 |
+| `scanner_log` | 54; 59; 58 | 381; 416; 332 | 0.15 |
+| `before_the_shock` | 193; 205; 199 | 1,612; 1,527; 1,522 | 0.13 |
+| `claims_by_contact` | 116; 127; 121 | 2,052; 2,300; 2,150 | 0.06 |
+| `worst_of_each_carrier` | 226; 234; 220 | 5,139; 5,588; 4,892 | 0.04 |
+| `fleet_positions` | 407; 419; 434 | 16,960; 17,891; 18,166 | 0.02 |
+| `audit_sample` | 205; 183; 193 | 13,505; 14,147; 14,650 | 0.01 |
+
+```sh
+bench/benchmarks/floor.py --dir DIR --workload bench/workloads/wide_aside --rows 3000000 --seed 188 --draw 188 --duckdb
+```
+
+### JSON (`2e1dfe68`, 2 million payloads)
+
+Three runs of `bench/benchmarks/payloads.py --dir DIR`, each case alone, on a cluster with nothing else to do. Every answer agreed with DuckDB's.
+We are slower: the geometric means of the ratios were 1.96, 1.76 and 1.80, and 6, 6 and 5 of the 20 cases took over twice DuckDB's processor time.
+Ledgerline read a stored table, and DuckDB one in memory. `read_text` only reads the column.
+
+| Case | Our processor ms | DuckDB's | Ratio of medians |
+| --- | --- | --- | ---: |
+| `read_text` | 590; 634; 687 | 71; 76; 74 | 8.57 |
+| `text_to_jsonb` | 5,461; 5,807; 6,194 | 1,173; 1,448; 1,405 | 4.13 |
+| `build_object` | 1,111; 1,191; 1,251 | 276; 353; 351 | 3.39 |
+| `jsonb_keys` | 2,776; 3,016; 3,101 | 1,103; 1,330; 1,458 | 2.27 |
+| `aggregate` | 465; 534; 544 | 224; 241; 262 | 2.22 |
+| `text_to_json` | 2,432; 2,840; 2,933 | 1,177; 1,382; 1,543 | 2.05 |
+| `jsonb_path` | 1,349; 1,372; 1,414 | 758; 762; 715 | 1.81 |
+| `jsonb_number` | 1,389; 1,274; 1,339 | 729; 829; 774 | 1.73 |
+| `jsonb_absent_key` | 1,194; 1,116; 1,210 | 703; 697; 720 | 1.70 |
+| `jsonb_last_key` | 1,264; 1,120; 1,401 | 668; 780; 747 | 1.69 |
+| `jsonb_array_length` | 1,156; 1,185; 1,229 | 661; 750; 734 | 1.61 |
+| `jsonb_elements` | 2,148; 2,545; 2,500 | 1,216; 1,555; 1,555 | 1.61 |
+| `json_key` | 1,193; 1,300; 1,262 | 648; 839; 798 | 1.58 |
+| `json_nested` | 1,533; 1,585; 1,629 | 850; 1,173; 1,020 | 1.55 |
+| `jsonb_nested` | 1,460; 1,398; 1,330 | 945; 992; 1,011 | 1.41 |
+| `jsonb_first_key` | 925; 927; 949 | 686; 732; 736 | 1.27 |
+| `jsonb_contains` | 1,137; 1,193; 1,228 | 896; 1,010; 1,085 | 1.18 |
+| `jsonb_has_key` | 934; 950; 946 | 705; 806; 864 | 1.17 |
+| `jsonb_filter` | 1,023; 1,064; 1,130 | 944; 1,108; 1,233 | 0.96 |
+| `jsonb_group` | 2,400; 2,530; 2,490 | 2,347; 3,077; 3,318 | 0.81 |
+
+### `wide` with 40 clients (`5238504a`, 3 million rows, seed 188)
+
+**This has no figure, so the aims of twice DuckDB's throughput and no worse a short p95 are not shown.** In the first attempt, a mistake in the
+measuring script kept Ledgerline from running. DuckDB then ran one deck three times, for only 15 to 16 s each: 22,744, 23,532 and 22,344 queries an hour,
+with a short p95 of 1.33, 1.33 and 1.06 s. In the second, with five decks, two runs of each side were stopped at a limit of 90 s, which was
+set too low, and the third round was skipped. DuckDB had not reported by then. Ledgerline had finished its queries both times, with no process over its cap or restarted
+(worst primary 135 and 141 MiB). Its answers were still being checked, so neither they, nor its failures, nor its speed were reported.
+
+```sh
+both wide 3000000 188 5 5
+```
