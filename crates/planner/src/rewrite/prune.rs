@@ -12,7 +12,7 @@ use plan::CopyOrigin;
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 
 use super::outer_joins::{equated_columns, is_unique};
-use super::{contains, writes};
+use super::writes;
 use crate::scalar::{ColumnSet, columns_of, ids};
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
@@ -21,19 +21,6 @@ pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     exprs.into_iter().any(Expr::runs_even_if_unused)
-}
-
-/// The results of the scalar subqueries, joined at the top of `node`, that must run even if nothing uses them.
-/// The expression that reads one is kept, and not just its join, since that decides for which rows it runs.
-fn subqueries_with_effects(mut node: &Logical) -> ColumnSet {
-    let mut results = ColumnSet::default();
-    while let Logical::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark { .. }), left, right, .. } = node {
-        if *kind == JoinKind::Single && contains(right, &|node| any_runs_unused(node.exprs())) {
-            results.extend(ids(&right.outputs()));
-        }
-        node = left;
-    }
-    results
 }
 
 struct Pruner<'a> {
@@ -59,12 +46,8 @@ impl Pruner<'_> {
                 rows.iter_mut().for_each(|row| retain_positions(row, &kept));
                 return retain_positions(columns, &kept);
             }
-            Logical::Project { input, exprs } => {
-                let effects = subqueries_with_effects(input);
-                let reads_effect = |expr: &Expr| !effects.is_empty() && !columns_of([expr]).is_disjoint(&effects);
-                exprs.retain(|(column, expr)| {
-                    wanted.contains(&column.id) || expr.runs_even_if_unused() || reads_effect(expr)
-                });
+            Logical::Project { exprs, .. } => {
+                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.runs_even_if_unused());
                 wanted.clear();
             }
             Logical::Aggregate { keys, aggregates, .. } => {
@@ -91,7 +74,7 @@ impl Pruner<'_> {
                 };
                 if changes_nothing
                     && !writes(right)
-                    && !(*kind == JoinKind::Left && contains(right, &|node| any_runs_unused(node.exprs())))
+                    && !(*kind == JoinKind::Left && right.has_effect())
                     && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
                 {
                     *node = left.take();

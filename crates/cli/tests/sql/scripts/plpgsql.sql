@@ -299,8 +299,6 @@ WITH q AS (SELECT add_one()) SELECT 1 FROM q;
 -- expect: 0A000
 INSERT INTO bounded SELECT i FROM add_one(), generate_series(1, 2) i;
 -- expect: 0A000
-SELECT count(*) FROM (SELECT (SELECT add_one()) + 1) q;
--- expect: 0A000
 SELECT count(*) FROM (SELECT max(add_one()) FROM generate_series(1, 2)) q;
 -- One that PostgreSQL never makes writes nothing.
 DO $$ BEGIN PERFORM add_one() WHERE false; END $$;

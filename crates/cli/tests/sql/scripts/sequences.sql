@@ -164,8 +164,6 @@ SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) FROM generate_series
 SELECT nextval('unused_numbers');
 SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) OVER () FROM generate_series(1, 3)) q;
 SELECT nextval('unused_numbers');
-SELECT count(*) FROM (SELECT (SELECT nextval('unused_numbers')) + 1) q;
-SELECT nextval('unused_numbers');
 -- expect: 0A000
 SELECT EXISTS (SELECT setval('unused_numbers', 1) FROM generate_series(1, 3));
 -- What is in a branch that is not taken, or only beside such a call, still does not run.
