@@ -148,13 +148,13 @@ impl Session {
         if !is_volatile || !is_made_once {
             scope.callers_view = Some(view.clone());
         }
-        if let Some(write) = write_of(statement).filter(|_| is_volatile) {
-            if !is_made_once || write.query.root.has_successive_parts() {
-                scope.half_written.push(write.table.id);
-                for target in &write.targets {
-                    scope.half_written.push(target.root);
-                    scope.half_written.extend(view.catalog.descendants(target.root));
-                }
+        if let Some(write) = write_of(statement).filter(|_| is_volatile)
+            && (!is_made_once || write.query.root.has_successive_parts())
+        {
+            scope.half_written.push(write.table.id);
+            for target in &write.targets {
+                scope.half_written.push(target.root);
+                scope.half_written.extend(view.catalog.descendants(target.root));
             }
         }
         let outcome = match self.arguments(arguments, view).await {
