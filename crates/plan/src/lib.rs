@@ -11,6 +11,7 @@ mod format;
 mod grid;
 mod location;
 pub mod logical;
+mod order;
 pub mod partitions;
 pub mod physical;
 mod properties;
@@ -26,5 +27,6 @@ pub use copy::{
 pub use disjunction::keys_of_arms;
 pub use grid::{Grid, MotionPeers};
 pub use location::{Location, bucket_and_key};
+pub use order::{RowOrder, RowOrders};
 pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

@@ -15,7 +15,7 @@ use crate::{Columns, CopyOptions, CopyOrigin, Export, RejectPolicy, Window};
 /// A plan, and which of its columns the client gets, under which names.
 #[derive(Clone, Debug)]
 pub struct Query {
-    /// If the result is ordered, this is a [`Logical::Sort`], under nothing but limits and projections.
+    /// The client gets the rows in its [`Logical::row_order`], if that is a written one.
     pub root: Logical,
     pub outputs: Vec<(String, Column)>,
     pub columns: Columns,
@@ -74,11 +74,12 @@ pub enum Logical {
         input: Box<Logical>,
         window: Window,
     },
+    /// Without keys, it makes the order of a series or VALUES list beneath it count as written. See [`crate::RowOrder`].
     Sort {
         input: Box<Logical>,
         keys: Vec<SortKey>,
     },
-    /// Takes rows in order if its input is a sort, with nothing but projections between.
+    /// Takes rows in their order. The planner first puts a sort beneath it for that, with nothing but projections between.
     Limit {
         input: Box<Logical>,
         offset: u64,

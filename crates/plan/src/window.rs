@@ -143,8 +143,19 @@ impl Window {
 
     /// Whether any result depends on which rows have equal sort keys.
     pub fn looks_at_peers(&self) -> bool {
+        self.calls.iter().any(|(_, call)| call.looks_at_peers())
+    }
+
+    pub fn has_volatile_keys(&self) -> bool {
+        self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.expr)).any(Expr::is_volatile)
+    }
+}
+
+impl WindowCall {
+    pub fn looks_at_peers(&self) -> bool {
         use WindowFunction::*;
-        self.calls.iter().any(|(_, WindowCall { function, frame })| match function {
+        let WindowCall { function, frame } = self;
+        match function {
             RowNumber | Ntile(_) | Lag { .. } | Lead { .. } => false,
             Rank | DenseRank | PercentRank | CumeDist => true,
             FirstValue(_) | LastValue(_) | NthValue(..) | Aggregate(_) => {
@@ -152,11 +163,9 @@ impl Window {
                 frame.units != FrameUnits::Rows && !is_whole
                     || matches!(frame.exclusion, FrameExclusion::Group | FrameExclusion::Ties)
             }
-        })
+        }
     }
-}
 
-impl WindowCall {
     /// How far into a neighbouring piece it may need single rows, if there is a limit to that.
     fn reach(&self) -> Option<u64> {
         use WindowFunction::*;
@@ -172,7 +181,8 @@ impl WindowCall {
         };
         let of_frame = || Some(of_bound(start)?.max(of_bound(end)?));
         match &self.function {
-            RowNumber | Rank | DenseRank | PercentRank | CumeDist | Ntile(_) => Some(1),
+            RowNumber | Rank | DenseRank | PercentRank | CumeDist => Some(1),
+            Ntile(tiles) => constant(tiles).map(|_| 1),
             Lag { offset, .. } | Lead { offset, .. } => constant(offset),
             FirstValue(_) | LastValue(_) => of_frame()?.checked_add(1),
             NthValue(_, n) => of_frame()?.checked_add(constant(n)?),

@@ -12,7 +12,7 @@ use plan::physical::Operator;
 use crate::dataflow;
 use crate::estimate::Profile;
 use crate::feedback::{Guess, JoinChoice, ResultId};
-use crate::locus::Locus;
+use crate::locus::{Locus, Sites};
 
 #[derive(Clone, Debug)]
 pub struct Path {
@@ -75,6 +75,11 @@ impl Path {
             join_choice: None,
             guess: None,
         }
+    }
+
+    /// Whether its rows have an order that only a merge would make whole.
+    pub fn is_sorted_on_each_segment(&self) -> bool {
+        self.locus.sites == Sites::Spread && !self.order.is_empty()
     }
 
     /// Puts an operator on top that leaves the rows where they are.

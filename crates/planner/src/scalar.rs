@@ -15,6 +15,13 @@ pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
     exprs.into_iter().flat_map(Expr::columns).collect()
 }
 
+/// Whether it shows the order in which it is evaluated for its rows, as `nextval` does.
+pub fn is_swayed_by_order(expr: &Expr) -> bool {
+    let mut draws_identity = false;
+    expr.visit(&mut |part| draws_identity |= matches!(part, Expr::Call { name, .. } if &**name == "(identity)"));
+    draws_identity || expr.runs_even_if_unused()
+}
+
 pub fn size(expr: &Expr) -> usize {
     1 + expr.children().into_iter().map(size).sum::<usize>()
 }

@@ -422,6 +422,20 @@ pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
     }
 }
 
+/// These settings change what a function does, and the interpreter has only their defaults.
+fn check_plpgsql_setting(name: &str, value: &str) -> Result<()> {
+    let defaults: &[&str] = match name.to_ascii_lowercase().as_str() {
+        "plpgsql.extra_errors" => &["none"],
+        "plpgsql.check_asserts" => &["on", "true", "t", "yes", "y", "1"],
+        "plpgsql.variable_conflict" => &["error"],
+        _ => return Ok(()),
+    };
+    if value.is_empty() || defaults.iter().any(|default| value.eq_ignore_ascii_case(default)) {
+        return Ok(());
+    }
+    Err(SqlError::unsupported(format_args!("setting {name} to \"{value}\"")))
+}
+
 /// Checks a value, and spells it as SHOW will.
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
@@ -432,6 +446,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
                 format!("invalid configuration parameter name \"{name}\""),
             ));
         }
+        check_plpgsql_setting(name, value)?;
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
     let invalid = || {

@@ -481,9 +481,19 @@ impl Parsed {
         if let Command::Query(query) = Arc::into_inner(self.command)? { Some(query) } else { None }
     }
 
+    /// As in PostgreSQL, a statement that defines or alters something is given none.
     #[must_use]
     pub fn with_variables(&self, variables: Arc<Variables>) -> Self {
-        Self { variables: Some(variables), ..self.clone() }
+        let takes_variables = matches!(
+            self.command(),
+            Command::Query(_)
+                | Command::Write(_)
+                | Command::Call(_)
+                | Command::Explain { .. }
+                | Command::Declare { .. }
+                | Command::CreateTable(CreateTable { content: TableContent::Query { .. }, .. })
+        );
+        Self { variables: takes_variables.then_some(variables), ..self.clone() }
     }
 
     /// Gives the result of the call that its last binding asked for.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::Routine;
+use model::catalog::{Returns, Routine};
 use model::{SqlError, Type, Value};
 use plan::logical::Query;
 
@@ -18,6 +18,13 @@ pub struct Callee {
     pub element: Option<Type>,
     /// The columns of its result.
     pub columns: Vec<(String, Type)>,
+}
+
+impl Callee {
+    /// Whether its result is a row of fields, rather than one value.
+    pub fn returns_row(&self) -> bool {
+        matches!(self.routine.returns, Returns::Row(_)) || self.columns.len() > 1
+    }
 }
 
 #[derive(Clone, Debug)]

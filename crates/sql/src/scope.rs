@@ -154,6 +154,8 @@ pub(crate) struct Level {
     pub window_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
+    /// Whether one of the sets is the result of a user's function.
+    pub has_users_set: bool,
     /// The markers that whole rows need, which are added to the plan of FROM once all its uses are known.
     pub presences: Vec<Presence>,
 }

@@ -1,8 +1,7 @@
-//! Which functions return sets, what a call of one is bound to, and the order of its rows.
+//! Which functions return sets, and what a call of one is bound to.
 
-use expr::{Column, Expr, SortKey};
-use model::{Result, Value};
-use plan::logical::{Logical, Series};
+use expr::{Column, Expr};
+use plan::logical::Series;
 
 pub(crate) const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
 
@@ -61,50 +60,5 @@ impl Set {
             Set::Series(series) => vec![&mut series.start, &mut series.stop, &mut series.step],
             Set::Elements(_, array) => vec![array],
         }
-    }
-}
-
-/// A key that rises along a series, whichever way it steps.
-pub(crate) fn distance_from_start(series: &Series) -> Result<SortKey> {
-    let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
-    let value = Expr::Column(series.column);
-    let start = series.start.clone();
-    let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
-    Ok(SortKey { expr, descending: false, nulls_first: false })
-}
-
-/// The order in which PostgreSQL would deliver these rows, if a sort or a set gives them one. Rows here keep no order
-/// on their way to an aggregate, so one that collects them must ask for it. The plan is made to give the keys' columns.
-pub(crate) fn natural_order(plan: &mut Logical) -> Vec<SortKey> {
-    match plan {
-        Logical::Sort { keys, .. } => keys.clone(),
-        Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {
-            natural_order(input)
-        }
-        Logical::Series { input, series } => {
-            let descending = matches!(&series.step, Expr::Literal(Value::Int(..0), _));
-            let own = match series.step {
-                Expr::Literal(Value::Int(_), _) => {
-                    Some(SortKey { expr: series.column.into(), descending, nulls_first: false })
-                }
-                _ => distance_from_start(series).ok().filter(|key| !key.expr.is_volatile()),
-            };
-            let outer = natural_order(input);
-            if outer.is_empty() && !input.has_at_most_one_row() {
-                outer
-            } else {
-                outer.into_iter().chain(own).collect()
-            }
-        }
-        Logical::Project { input, exprs } => {
-            let keys = natural_order(input);
-            let is_wanted = |column: &Column| keys.iter().any(|key| key.expr.columns().contains(&column.id));
-            let is_given = |column: &Column| exprs.iter().any(|(given, _)| given == column);
-            let missing: Vec<_> =
-                input.outputs().into_iter().filter(|column| is_wanted(column) && !is_given(column)).collect();
-            exprs.extend(missing.into_iter().map(|column| (column, column.into())));
-            keys
-        }
-        _ => Vec::new(),
     }
 }

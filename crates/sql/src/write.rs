@@ -13,6 +13,7 @@ use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableC
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
+use plan::{RowOrder, WindowFunction};
 
 use crate::binder::Binder;
 use crate::branches::Branch;
@@ -21,7 +22,6 @@ use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source, WholeRow, columns_of};
-use crate::set_functions::natural_order;
 use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
 use crate::{Statement, Target, Write, WriteVerb};
@@ -325,8 +325,10 @@ impl Binder<'_> {
                     let value = assign(value, &table.columns[position], "expression")?;
                     given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
                 }
-                if needs_order {
-                    order = natural_order(&mut plan);
+                if needs_order && plan.row_order() != RowOrder::Unspecified {
+                    let ordinal;
+                    (plan, ordinal) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), Vec::new());
+                    order.push(SortKey { expr: ordinal, descending: false, nulls_first: false });
                 }
                 (plan, given)
             }

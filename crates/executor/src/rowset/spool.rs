@@ -1,6 +1,7 @@
 //! Rows that are written once and read many times: a shared `WITH`, or one round of a recursion.
 //!
-//! The first rows stay in memory for as long as the broker lends it, and the rest go to a spill file.
+//! The first rows stay in memory for as long as the broker lends it, and the rest go to a spill file. They are read in the
+//! order in which they were written.
 
 use std::sync::Arc;
 
@@ -42,6 +43,8 @@ struct Filling {
 pub struct Spool {
     columns: Vec<ColumnId>,
     rows: usize,
+    /// The first rows are in `batches`, or in this file once their memory has been given back.
+    evicted: Option<SpillFile>,
     batches: Vec<Batch>,
     held: Reservation,
     file: Option<SpillFile>,
@@ -49,7 +52,7 @@ pub struct Spool {
 
 impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
-        let spool = Spool { columns, rows: 0, batches: Vec::new(), held: memory.reservation(), file: None };
+        let spool = Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
         Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, most_held_bytes: usize::MAX })))
     }
 
@@ -77,14 +80,17 @@ impl Writer for SpoolWriter {
             spool.batches.push(batch);
             return Ok(());
         }
+        if must_yield && !spool.batches.is_empty() {
+            // Later rows may be in the other file already.
+            let mut evicted = memory.spill()?;
+            spool.batches.drain(..).try_for_each(|batch| evicted.write(&batch))?;
+            spool.evicted = Some(evicted.finish());
+            spool.held = memory.reservation();
+        }
         let file = match file {
             Some(file) => file,
             None => file.insert(memory.spill()?),
         };
-        if must_yield {
-            spool.batches.drain(..).try_for_each(|batch| file.write(&batch))?;
-            spool.held = memory.reservation();
-        }
         file.write(&batch)
     }
 
@@ -101,7 +107,8 @@ impl Spool {
     pub fn batches(self: &Arc<Self>) -> Box<dyn Iterator<Item = Result<Batch>> + Send> {
         let spool = self.clone();
         let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
-        Box::new(in_memory.chain(self.file.as_ref().map(SpillFile::reader).into_iter().flatten()))
+        let read = |file: &Option<SpillFile>| file.as_ref().map(SpillFile::reader).into_iter().flatten();
+        Box::new(read(&self.evicted).chain(in_memory).chain(read(&self.file)))
     }
 
     /// One pass over these columns, shared between `workers`.
@@ -110,5 +117,35 @@ impl Spool {
         let mut batches = self.batches();
         let rows = stream::pull(move || Ok(batches.next().transpose()?.map(|batch| batch.project(&positions))));
         Ok(stream::spread(rows, workers))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{AsArray, Int64Array};
+    use arrow::datatypes::Int64Type;
+    use memory::Broker;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn rows_keep_their_order_when_memory_is_taken_back_after_the_file_was_begun() {
+        let broker = Broker::unguarded(16 * MIB, std::env::temp_dir());
+        let memory = broker.account(MIB, false);
+        let mut writer = SpoolWriter::new(vec![ColumnId(0)], &memory).holding_at_most(8 * MIB);
+        let batch = |number| Batch::new(vec![Arc::new(Int64Array::from_value(number, 8192))], 8192);
+        (0..200).for_each(|number| writer.push(batch(number)).unwrap());
+        assert!(memory.held_bytes() > MIB && writer.0.lock().file.is_some());
+
+        let _other_query = broker.account(15 * MIB, false).require(15 * MIB).unwrap();
+        writer.push(batch(200)).unwrap();
+        assert!(writer.0.lock().spool.batches.is_empty());
+
+        let number_of = |batch: Result<Batch>| batch.unwrap().column(0).as_primitive::<Int64Type>().value(0);
+        let mut numbers: Vec<_> = writer.into_spool().batches().map(number_of).collect();
+        numbers.dedup();
+        assert_eq!(numbers, Vec::from_iter(0..=200));
     }
 }

@@ -104,11 +104,15 @@ impl Picture {
             return fail!(SYNTAX_ERROR, "digits must be ahead of \"PR\"");
         }
         let places = digits_after(Mark::Point);
-        let shift = digits_after(Mark::Shift) as u32;
+        // Only the nines after `V` shift. A zero there is one more whole digit, and comes before them.
+        let shift_at = marks.iter().position(|&mark| mark == Mark::Shift).unwrap_or(marks.len());
+        let shift = marks[shift_at..].iter().filter(|&&mark| mark == Mark::Nine).count() as u32;
         if shift >= MAX_DIGITS {
             return Err(numeric::overflow());
         }
-        let slots: Vec<Mark> = marks.iter().copied().filter(|mark| mark.is_digit()).collect();
+        let mut slots: Vec<Mark> = marks.iter().copied().filter(|mark| mark.is_digit()).collect();
+        let unshifted = slots.len() - digits_after(Mark::Shift);
+        slots[unshifted..].sort_by_key(|&slot| slot == Mark::Nine);
         let present = marks.iter().fold(0, |present, mark| present | mark.bit());
         let from_sign = marks.iter().skip_while(|&&mark| mark != Mark::Sign);
         let mut before_sign = marks.iter().take_while(|&&mark| mark != Mark::Sign);

@@ -36,6 +36,8 @@ pub fn items_of_in(sought: Type, items: Vec<Expr>) -> Result<Vec<Expr>> {
     let constants = items.iter().filter(|item| is_constant(item)).map(Expr::ty);
     let types: Vec<Type> = [sought].into_iter().chain(constants).collect();
     match common_type("IN", &types).map(Type::unconstrained) {
+        // In PostgreSQL a "char" has no type in common with a string.
+        _ if types.contains(&Type::InternalChar) => Ok(items),
         Ok(ty @ (Type::Float4 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)) if types.len() > 2 => {
             let convert = |item| if is_constant(&item) { coerce(item, ty, Coercion::Implicit) } else { Ok(item) };
             items.into_iter().map(convert).collect()

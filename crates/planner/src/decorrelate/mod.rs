@@ -332,7 +332,7 @@ fn guard_expressions(plan: &mut Logical, guard: &Expr) {
 }
 
 /// Moves WHERE's conditions on the left side of a LATERAL item beneath it, so that its domain is no larger than needed.
-fn filter_before_lateral(plan: &mut Logical) {
+pub fn filter_before_lateral(plan: &mut Logical) {
     let Logical::Filter { input, predicate } = plan else { return };
     let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = &mut **input else { return };
     if Outer::between(left, right).columns.is_empty() {

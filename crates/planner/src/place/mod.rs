@@ -44,7 +44,7 @@ use crate::estimate::Profile;
 use crate::feedback::ResultId;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
-use crate::scalar::{ColumnSet, ids};
+use crate::scalar::{ColumnSet, ids, is_swayed_by_order};
 use crate::{Environment, cost, rewrite};
 
 pub struct Planner<'a> {
@@ -248,6 +248,9 @@ impl<'a> Planner<'a> {
         if exprs.clone().into_iter().any(Expr::needs_coordinator) {
             let width = Profile::unknown(&path.columns, path.rows).width();
             self.gather(path, Sites::Coordinator, width)
+        } else if path.is_sorted_on_each_segment() && exprs.clone().into_iter().any(is_swayed_by_order) {
+            let width = Profile::unknown(&path.columns, path.rows).width();
+            self.gather(path, self.cluster.worker, width)
         } else if exprs.into_iter().any(Expr::is_volatile) {
             self.pin(path)
         } else {

@@ -12,7 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, columns_of, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
+use crate::scalar::{ColumnSet, any, columns_of, ids, is_swayed_by_order, rejects_nulls, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -383,7 +383,9 @@ fn postpone_text_expressions(node: &mut Logical, sort_keys: &ColumnSet, rules: &
 fn unsorted(node: Logical, rules: &Rules) -> Logical {
     match node {
         Logical::Sort { input, .. } if rules.try_fire(Rule::SortElimination) => *input,
-        Logical::Project { input, exprs } => unsorted(*input, rules).project(exprs),
+        Logical::Project { input, exprs } if !exprs.iter().any(|(_, expr)| is_swayed_by_order(expr)) => {
+            unsorted(*input, rules).project(exprs)
+        }
         other => other,
     }
 }

@@ -1,5 +1,7 @@
 //! The statements that hold no others.
 
+use std::sync::Arc;
+
 use grammar::syntax_error;
 use model::catalog::{Language, Returns};
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -150,6 +152,9 @@ impl Interpreter<'_> {
         if !has_same_types && self.callee.routine.language == Language::PlPgSql {
             return Err(wrong_structure());
         }
+        if matches!(cursor.columns[..], [(_, Type::Record(_))]) && self.callee.returns_row() {
+            return Err(SqlError::unsupported("returning a row as one value from a function that is not inlined"));
+        }
         for _ in 0..most {
             let Some(row) = cursor.next().await? else { break };
             self.return_converted(row).await?;
@@ -223,9 +228,15 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn open_bound(&mut self, cursor: &Name) -> Result<Cursor> {
-        let query = self.frame.slots[self.frame.find(cursor)?.0].query.clone();
+        let (position, _) = self.frame.find(cursor)?;
+        let query = self.frame.slots[position].query.clone();
         let query = query.ok_or_else(|| syntax_error(format!("\"{}\" is not a bound cursor", cursor.join("."))))?;
-        self.query(&query, u64::MAX).await
+        // Its query sees only the variables that were declared before it.
+        let all = self.frame.variables.clone();
+        Arc::make_mut(&mut self.frame.variables).list.truncate(position);
+        let rows = self.query(&query, u64::MAX).await;
+        self.frame.variables = all;
+        rows
     }
 
     fn open_cursor(&mut self, name: &Name) -> Result<&mut Option<Cursor>> {

@@ -17,7 +17,6 @@ use crate::deferred::Deferred;
 use crate::refusal::refuse;
 use crate::scalar::{comparable, is_null};
 use crate::scope::{Clause, WrittenKey, unqualified_fields};
-use crate::set_functions::natural_order;
 use crate::syntax::ast;
 
 const MAX_SETS: usize = 4096;
@@ -221,21 +220,12 @@ impl Binder<'_> {
 
     pub(super) fn group(
         &mut self,
-        mut plan: Logical,
+        plan: Logical,
         GroupBy { keys, sets }: GroupBy,
         mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
         let (keys, targets): (Vec<_>, Vec<_>) = keys.into_iter().map(|key| (key.expr, key.target)).unzip();
-        let mut collecting = aggregates
-            .iter_mut()
-            .map(|(_, aggregate)| aggregate)
-            .filter(|aggregate| aggregate.is_swayed_by_order())
-            .peekable();
-        if collecting.peek().is_some() {
-            let order = natural_order(&mut plan);
-            collecting.for_each(|aggregate| aggregate.order_by.clone_from(&order));
-        }
         let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         let plan = self.attach(plan, keys.iter().chain(arguments))?;
         let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();

@@ -152,11 +152,13 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, an output that has an effect is computed last, unless rows are sorted or told apart by it.
-    /// Otherwise `SELECT pg_cancel_backend(pid) ... LIMIT 1` would cancel more than one.
+    /// Otherwise `SELECT pg_cancel_backend(pid) ... LIMIT 1` would cancel more than one, and `nextval` would not follow the order.
     pub(super) fn deliver(&mut self, plan: Logical, mut targets: Targets, ordering: &Ordering) -> Result<Rows> {
         let mut postponed = Vec::new();
         for target in 0..targets.names.len() {
-            if targets.exprs[target].has_effect() && !targets.is_key(target) {
+            let output = &targets.exprs[target];
+            let comes_last = output.has_effect() || output.moves_sequence() && !targets.order_by.is_empty();
+            if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
             }
         }
@@ -178,8 +180,12 @@ impl Binder<'_> {
             expr.replace(&mut carrier);
             rows.outputs[target].1 = expr;
         }
-        let (plan, fields) = self.materialize(rows)?;
-        Ok(Rows { plan, outputs: fields.into_iter().map(|field| (field.name, field.column.into())).collect() })
+        // A literal that has no type yet may still get one from an INSERT or a UNION.
+        let typed: Vec<_> = rows.outputs.iter_mut().filter(|(_, output)| output.ty() != Type::Unknown).collect();
+        let (plan, columns) =
+            self.project(rows.plan, typed.iter().map(|(name, output)| (name.as_str(), output.clone())))?;
+        typed.into_iter().zip(columns).for_each(|((_, output), column)| *output = column.into());
+        Ok(Rows { plan, outputs: rows.outputs })
     }
 
     fn deliver_at_once(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {

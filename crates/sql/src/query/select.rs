@@ -48,6 +48,7 @@ impl Binder<'_> {
                 mut windows,
                 mut sets,
                 presences,
+                has_users_set,
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
@@ -75,6 +76,9 @@ impl Binder<'_> {
             if !sets.is_empty() {
                 plan = binder.distinct_on_before_sets(plan, &mut targets, &sets)?;
                 plan = binder.plan_nested_sets(plan, sets)?;
+                if has_users_set {
+                    plan = plan.keeping_order();
+                }
             }
             binder.deliver(plan, targets, ordering)
         })

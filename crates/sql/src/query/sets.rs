@@ -15,7 +15,7 @@ use crate::keywords::keyword_columns;
 use crate::refusal::refuse;
 use crate::scalar::{coerce_or, is_null, no_such_function};
 use crate::scope::Clause;
-use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start, json_function};
+use crate::set_functions::{EXPAND_ARRAY, Set, column_names, json_function};
 
 impl Binder<'_> {
     /// The sets that a call stands for, and the columns that it has in FROM, which are made of their values.
@@ -226,7 +226,7 @@ impl Binder<'_> {
             if !is_numbered {
                 return Ok((plan, None));
             }
-            let order = vec![distance_from_start(series)?];
+            let order = vec![series.distance_from_start()?];
             let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), order);
             return Ok((plan, number.as_column()));
         }

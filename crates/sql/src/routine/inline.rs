@@ -185,6 +185,13 @@ impl Binder<'_> {
             let tables = self.calls.tables_read[tables_before..].iter();
             self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
         }
+        // As in PostgreSQL, an only output that is a row is the function's whole row.
+        if let [(_, record)] = rows.outputs.as_slice()
+            && matches!(record.ty(), Type::Record(_))
+            && call.callee.returns_row()
+        {
+            rows.outputs = self.fields_of(record)?;
+        }
         if rows.outputs.len() != call.callee.columns.len() {
             let counts = format!("{} columns, not {}", rows.outputs.len(), call.callee.columns.len());
             return Err(wrong_result(routine, format!("Its final statement returns {counts}.")));

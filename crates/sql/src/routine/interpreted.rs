@@ -16,6 +16,7 @@ use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
+use crate::refusal::refuse;
 use crate::syntax::Command;
 
 fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
@@ -65,10 +66,11 @@ impl Binder<'_> {
             CallResult::Varies if self.recorder.is_some() && self.has_constant_arguments(&call) => Expr::null(ty),
             CallResult::Varies => return Err(needs_constant_arguments(&call)),
         };
+        self.level().has_users_set = true;
         self.set_in_select_list("unnest", vec![array])
     }
 
-    /// The last column numbers the rows.
+    /// The last column numbers the rows, which keep the order in which the function returned them.
     pub(super) fn interpreted_rows(&mut self, call: Call) -> Result<(Logical, Vec<Column>)> {
         let types = || call.callee.columns.iter().map(|(_, ty)| *ty).chain([Type::Int8]);
         let routine = &call.callee.routine;
@@ -94,7 +96,7 @@ impl Binder<'_> {
         };
         let names = call.callee.columns.iter().map(|(name, _)| name.as_str()).chain(["ordinality"]);
         let columns: Vec<_> = names.zip(types()).map(|(name, ty)| self.columns.add(name, ty)).collect();
-        Ok((Logical::Values { columns: columns.clone(), rows }.filter(condition), columns))
+        Ok((Logical::Values { columns: columns.clone(), rows }.filter(condition).keeping_order(), columns))
     }
 
     /// DO.
@@ -129,6 +131,11 @@ impl Binder<'_> {
 
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
+        // A variable keeps no collation.
+        refuse(
+            !call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument)),
+            "passing a collation that knows Unicode to a function that is not inlined",
+        )?;
         let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
         if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);

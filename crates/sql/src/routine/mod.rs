@@ -17,7 +17,7 @@ use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Clause, Field, Source};
+use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::syntax::ast;
 use crate::variables::NameConflict;
 use crate::{Parsed, Statement};
@@ -44,8 +44,7 @@ impl Binder<'_> {
             lookup::Resolved::BuiltIn(value) => return Ok(Some(value)),
             lookup::Resolved::Routine(call) => call,
         };
-        let returns_row = matches!(call.callee.routine.returns, Returns::Row(_)) || call.callee.columns.len() > 1;
-        refuse(returns_row, "calling a function that returns rows of several columns outside FROM")?;
+        refuse(call.callee.returns_row(), "calling a function that returns rows of several columns outside FROM")?;
         if call.callee.routine.returns_set {
             return self.interpreted_set(call).map(Some);
         }
@@ -68,6 +67,7 @@ impl Binder<'_> {
         }
         let own_name = name.rsplit('.').next().unwrap_or(name);
         let value_name = alias.map_or(own_name, |alias| &alias.name);
+        let mut relation = None;
         let (plan, columns, mut names) = match self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))? {
             lookup::Resolved::BuiltIn(value) => {
                 let (plan, columns) =
@@ -75,6 +75,9 @@ impl Binder<'_> {
                 (plan, columns, vec![value_name.to_owned()])
             }
             lookup::Resolved::Routine(call) => {
+                if let Returns::Row(id) = call.callee.routine.returns {
+                    relation = Some(id);
+                }
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
@@ -82,9 +85,15 @@ impl Binder<'_> {
                 (plan, columns, names)
             }
         };
+        let row = match relation {
+            _ if with_ordinality => WholeRow::Anonymous,
+            Some(id) if alias.is_none_or(|alias| alias.columns.is_empty()) => WholeRow::OfRelation(id),
+            None if names.len() == 1 => WholeRow::Scalar,
+            _ => WholeRow::Anonymous,
+        };
         names.extend(with_ordinality.then(|| "ordinality".to_owned()));
         let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
-        Ok(Some((plan, Source { name: vec![own_name.to_owned()], ..Source::anonymous(fields) })))
+        Ok(Some((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) })))
     }
 
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
@@ -97,7 +106,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The value of a name that is a column's, a variable's, or both.
+    /// The value of a name that is a column's, a variable's, or both. If it means a whole row, this finds no column.
     pub fn column_or_variable(&mut self, name: &[String]) -> Result<Expr> {
         let (last, qualifier) = name.split_last().expect("a name has a part");
         let variables = self.calls.variables.clone();
@@ -105,9 +114,11 @@ impl Binder<'_> {
             return self.column(qualifier, last).map(Expr::Column);
         };
         if variables.on_conflict != NameConflict::UseVariable {
+            let is_whole_row = qualifier.is_empty() && self.source(name).is_ok();
             match self.column(qualifier, last) {
-                Err(error) if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) => {}
-                Ok(_) if variables.on_conflict == NameConflict::Error => {
+                Err(error)
+                    if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) && !is_whole_row => {}
+                column if variables.on_conflict == NameConflict::Error && (column.is_ok() || is_whole_row) => {
                     let message = format!("column reference \"{}\" is ambiguous", name.join("."));
                     return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)
                         .detail("It could refer to either a PL/pgSQL variable or a table column."));

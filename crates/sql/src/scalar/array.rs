@@ -13,7 +13,6 @@ use super::{coerce_or, not_if};
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::refusal::refuse;
-use crate::set_functions::natural_order;
 use crate::syntax::{ast, syntax_error};
 
 /// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.
@@ -51,9 +50,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn array_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
-        let (mut plan, columns) = self.subquery(query)?;
+        let (plan, columns) = self.subquery(query)?;
         let [column] = columns[..] else { return Err(syntax_error("subquery must return only one column")) };
-        let aggregate = array_agg(column.into(), false, natural_order(&mut plan))?;
+        let aggregate = array_agg(column.into(), false, Vec::new())?;
         let array = self.columns.add("array", aggregate.ty);
         let plan = Box::new(plan.aggregate(Vec::new(), vec![(array, aggregate)]));
         self.deferred.insert(array.id, Deferred::Subquery { kind: JoinKind::Single, plan });
@@ -130,7 +129,7 @@ impl Binder<'_> {
             (_, Some(Value::Bytes(bytes))) => {
                 let elements = expr::array_elements(&bytes, array.ty());
                 let elements: Vec<_> = match op {
-                    Some(_) if !is_membership => extremes(elements),
+                    Some(_) if !is_membership && !expr::needs_key(array.ty().element().unwrap_or(Type::Unknown)) => extremes(elements),
                     _ => elements.take(MAX_LISTED + 1).collect(),
                 };
                 if elements.len() > MAX_LISTED {
@@ -176,6 +175,7 @@ impl Binder<'_> {
 }
 
 /// The least, the greatest and a NULL, as far as there are any. For all but membership, they answer as the whole would.
+/// The elements' type must not need a key, since they are compared as they are held.
 fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
     let mut null = None;
     let known =

@@ -138,16 +138,21 @@ impl Binder<'_> {
         let ast::Expr::Access(root, path) = item else { return Err(SqlError::internal("only a value is expanded")) };
         let record = self.access(root, &path[..path.len() - 1])?;
         self.infer_from(&record);
+        let fields = self.fields_of(&record)?;
+        self.record_expansion(item, &fields);
+        Ok(fields)
+    }
+
+    pub fn fields_of(&mut self, record: &Expr) -> Result<Vec<(String, Expr)>> {
         refuse(matches!(record.ty(), Type::Numbered(_)), "expanding a row of _pg_expandarray")?;
         let not_a_record = || wrong_use(format!("type {} is not composite", record.ty()));
         let count = self.shape_of(record.ty()).ok_or_else(not_a_record)?.fields.len();
         let mut fields = Vec::new();
         for position in 0..count {
-            let copy = self.copy_of(&record)?;
+            let copy = self.copy_of(record)?;
             let shape = self.shape_of(record.ty()).ok_or_else(not_a_record)?;
             fields.push((shape.fields[position].0.clone(), field_at(shape, copy, position)?));
         }
-        self.record_expansion(item, &fields);
         Ok(fields)
     }
 

@@ -1,7 +1,7 @@
 //! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Interval, Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use super::function::{no_such_function, wrong_use};
@@ -270,6 +270,10 @@ impl Binder<'_> {
         let mut offset =
             self.without_variables(Clause::FrameOffset, offset, |offset| range_offset(key.expr.ty(), offset))?;
         let size = self.frame_offset(&offset, which)?;
+        // A time of day ignores an interval's days and months.
+        if let (Type::Time, &Value::Interval(Interval { micros, .. })) = (key.expr.ty(), &size) {
+            offset = Expr::Literal(Value::Interval(Interval { months: 0, days: 0, micros }), Type::Interval);
+        }
         let is_added = is_before == key.descending;
         let value = widened(key.expr.clone())?;
         let is_negative = expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?;

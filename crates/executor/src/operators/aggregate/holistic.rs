@@ -56,7 +56,8 @@ impl Summary {
         Ok(match self {
             Self::Fold(call) => Box::new(Folding { call, states: Accumulators::new(&[call.signature])? }),
             Self::Concatenation { value, delimiter, distinct, layout } => {
-                Box::new(Concatenating { value, delimiter, distinct, results: Concatenation::new(layout, memory) })
+                let results = Concatenation::new(layout, memory);
+                Box::new(Concatenating { value, delimiter, distinct, has_taken_peer: false, results })
             }
             Self::Percentile { value, fraction, interpolates, weight } => {
                 Box::new(Percentile { value, fraction, interpolates, weight, counts: vec![0; groups] })
@@ -155,6 +156,8 @@ struct Concatenating {
     value: usize,
     delimiter: usize,
     distinct: bool,
+    /// Whether the current peers have given a value. One that FILTER refused has none, and may be the peer of a NULL.
+    has_taken_peer: bool,
     results: Concatenation,
 }
 
@@ -166,8 +169,10 @@ impl HolisticAggregate for Concatenating {
             if group as usize > self.results.results() {
                 self.results.end_result();
             }
-            if is_new || !self.distinct {
+            self.has_taken_peer &= !is_new;
+            if !(self.distinct && self.has_taken_peer) {
                 self.results.add(&values, &delimiters, row)?;
+                self.has_taken_peer = values.is_valid(row);
             }
         }
         Ok(())

@@ -86,15 +86,11 @@ impl Count {
         }
     }
 
-    fn values(self, rows: usize, column: impl FnOnce(usize) -> Result<ArrayRef>) -> Result<Int32Array> {
-        match self {
-            Self::Constant(count) => Ok(Int32Array::from_value(count, rows)),
-            Self::Column(position) => Ok(column(position)?.as_primitive::<Int32Type>().clone()),
-        }
-    }
-
     fn of_rows(self, stretch: &Stretch) -> Result<Int32Array> {
-        self.values(stretch.positions.len(), |position| Ok(stretch.rows.column(position).clone()))
+        Ok(match self {
+            Self::Constant(count) => Int32Array::from_value(count, stretch.positions.len()),
+            Self::Column(position) => stretch.rows.column(position).as_primitive::<Int32Type>().clone(),
+        })
     }
 }
 
@@ -205,7 +201,7 @@ impl Call {
             }
             _ => None,
         };
-        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate, total })
+        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate, total, first_tile: None })
     }
 }
 
@@ -215,6 +211,7 @@ pub struct Evaluation {
     frames: Option<FrameFinder>,
     aggregate: Option<Box<dyn FrameAggregate>>,
     total: Option<ArrayRef>,
+    first_tile: Option<FirstTile>,
 }
 
 impl Evaluation {
@@ -238,7 +235,7 @@ impl Evaluation {
                 Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1))))
             }
             Function::CumeDist => Ok(floats(both().map(|(peers, all)| fraction(peers.end - all.start, all.len())))),
-            Function::Ntile(tiles) => ntile(tiles, stretch, omitted),
+            Function::Ntile(tiles) => ntile(tiles, &mut self.first_tile, stretch, omitted),
             Function::Neighbour { value, direction, offset, default } => {
                 neighbour(value, direction, &offset.of_rows(stretch)?, default, stretch)
             }
@@ -282,23 +279,37 @@ fn not_positive(state: SqlState, function: &str) -> SqlError {
     SqlError::new(state, format!("argument of {function} must be greater than zero"))
 }
 
-/// The number of tiles is taken from each partition's first row. Rows left over go one each to the first tiles.
-fn ntile(tiles: Count, stretch: &Stretch, omitted: &Omitted) -> Result<ArrayRef> {
-    let Stretch { tape, positions, partitions, .. } = stretch;
-    let tiles = tiles.values(positions.len(), |column| tape.gather(column, &partitions.starts))?;
-    if tiles.iter().flatten().any(|tiles| tiles <= 0) {
-        return Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTILE, "ntile"));
-    }
-    let tile = |((position, partition), &tiles): ((usize, Range<usize>), &i32)| {
-        let row = omitted.rows_before + position - partition.start;
+/// The first row of a partition whose argument of `ntile` is not NULL.
+#[derive(Clone, Copy)]
+struct FirstTile {
+    position: usize,
+    tiles: usize,
+}
+
+/// As in PostgreSQL, the tiles begin at that row, and are sized as if they began at the partition's first. Rows left over
+/// go one each to the first tiles.
+fn ntile(tiles: Count, first: &mut Option<FirstTile>, stretch: &Stretch, omitted: &Omitted) -> Result<ArrayRef> {
+    let is_constant = matches!(tiles, Count::Constant(_));
+    let tile = |((position, partition), tiles): ((usize, Range<usize>), Option<i32>)| {
+        if first.is_none_or(|first| first.position < partition.start) {
+            let Some(tiles) = tiles else { return Ok(None) };
+            if tiles <= 0 {
+                return Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTILE, "ntile"));
+            }
+            // Of a partition that is cut into pieces, the first rows on the tape are not computed.
+            let position = if is_constant { partition.start } else { position };
+            *first = Some(FirstTile { position, tiles: tiles as usize });
+        }
+        let first = first.expect("it has just been found");
+        let row = omitted.rows_before + position - first.position;
         let rows = omitted.rows_before + partition.len() + omitted.rows_after;
-        let tiles = tiles.max(1) as usize;
-        let size = rows / tiles;
-        let larger = rows % tiles;
-        1 + if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size } as i32
+        let size = rows / first.tiles;
+        let larger = rows % first.tiles;
+        Ok(Some(1 + if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size } as i32))
     };
-    let values = positions.clone().zip(partitions.iter()).zip(tiles.values()).map(tile).collect();
-    Ok(Arc::new(Int32Array::new(values, tiles.nulls().cloned())))
+    let tiles = tiles.of_rows(stretch)?;
+    let rows = stretch.positions.clone().zip(stretch.partitions.iter());
+    Ok(Arc::new(rows.zip(&tiles).map(tile).collect::<Result<Int32Array>>()?))
 }
 
 fn neighbour(

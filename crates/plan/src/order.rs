@@ -1,0 +1,128 @@
+//! Which nodes of a logical plan have rows whose order a query may rely on.
+//!
+//! PostgreSQL passes rows from node to node in order, so the ORDER BY of a subquery still holds for whatever reads it.
+//! This module says where that is so, whatever plan PostgreSQL chooses. The planner then gives the order's keys to each
+//! node that reads it.
+
+use std::collections::HashMap;
+
+use expr::{Expr, SortKey};
+use model::Result;
+
+use crate::logical::{CteId, JoinKind, Logical, Series};
+
+/// Where the order of some rows comes from. A later one is worth more work to keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RowOrder {
+    Unspecified,
+    /// That of a series, an array or a VALUES list.
+    Positional,
+    /// That of an ORDER BY.
+    Written,
+}
+
+/// Knows the order of a plan's CTEs, and so can tell that of any of its nodes.
+#[derive(Default)]
+pub struct RowOrders {
+    ctes: HashMap<CteId, RowOrder>,
+}
+
+impl RowOrders {
+    pub fn within(plan: &Logical) -> Self {
+        let mut orders = Self::default();
+        orders.note_ctes(plan);
+        orders
+    }
+
+    fn note_ctes(&mut self, node: &Logical) {
+        match node {
+            Logical::With { cte, definition, body } => {
+                self.note_ctes(definition);
+                self.ctes.insert(*cte, self.of(definition));
+                return self.note_ctes(body);
+            }
+            Logical::Recursive { cte, .. } => _ = self.ctes.insert(*cte, RowOrder::Unspecified),
+            _ => {}
+        }
+        node.inputs().into_iter().for_each(|input| self.note_ctes(input));
+    }
+
+    /// A CTE that is defined outside the plan is taken to be sorted.
+    pub fn of(&self, node: &Logical) -> RowOrder {
+        use RowOrder::*;
+        let only_written = |order| if order == Written { Written } else { Unspecified };
+        match node {
+            Logical::Sort { .. } | Logical::Limit { .. } if node.has_at_most_one_row() => Unspecified,
+            Logical::Sort { input, keys } if keys.is_empty() && self.of(input) == Unspecified => Unspecified,
+            Logical::Sort { .. } => Written,
+            Logical::Values { rows, .. } if rows.len() > 1 => Positional,
+            Logical::Series { input, .. } if input.has_at_most_one_row() => Positional,
+            Logical::Window { window, .. } if window.has_volatile_keys() => Unspecified,
+            Logical::Filter { input, .. }
+            | Logical::Project { input, .. }
+            | Logical::Limit { input, .. }
+            | Logical::Series { input, .. }
+            | Logical::Window { input, .. }
+            | Logical::With { body: input, .. } => self.of(input),
+            Logical::Insert { input, .. } => only_written(self.of(input)),
+            Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),
+            Logical::UnionAll { inputs, .. } => {
+                only_written(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))
+            }
+            Logical::Join { kind: JoinKind::Full, .. } => Unspecified,
+            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, .. } => {
+                if left.has_at_most_one_row() {
+                    return self.of(right);
+                }
+                let of_left = self.of(left);
+                if right.has_at_most_one_row() {
+                    return of_left;
+                }
+                let of_either = only_written(of_left.max(self.of(right)));
+                match kind {
+                    _ if of_either == Unspecified || is_lateral(left, right) => of_either,
+                    JoinKind::Left => only_written(of_left),
+                    _ => Unspecified,
+                }
+            }
+            Logical::Join { left, .. } => self.of(left),
+            Logical::Scan(_)
+            | Logical::SystemScan(_)
+            | Logical::Values { .. }
+            | Logical::CopyIn(_)
+            | Logical::Aggregate { .. }
+            | Logical::GroupingSets { .. }
+            | Logical::Recursive { .. }
+            | Logical::Delete { .. } => Unspecified,
+        }
+    }
+}
+
+fn is_lateral(left: &Logical, right: &Logical) -> bool {
+    let free = right.free_columns();
+    left.outputs().iter().any(|column| free.contains(column))
+}
+
+impl Logical {
+    /// The order of a whole plan's rows.
+    pub fn row_order(&self) -> RowOrder {
+        RowOrders::within(self).of(self)
+    }
+
+    /// Has the order of a series or VALUES list count as written, as that of a function's result does.
+    #[must_use]
+    pub fn keeping_order(self) -> Logical {
+        if self.has_at_most_one_row() { self } else { Logical::Sort { input: Box::new(self), keys: Vec::new() } }
+    }
+}
+
+impl Series {
+    /// A key that rises along the series, whichever way it steps.
+    pub fn distance_from_start(&self) -> Result<SortKey> {
+        let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
+        let value = Expr::Column(self.column);
+        let start = self.start.clone();
+        let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
+        Ok(SortKey { expr, descending: false, nulls_first: false })
+    }
+}

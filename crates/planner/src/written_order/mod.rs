@@ -1,0 +1,320 @@
+//! Gives the order that a subquery, view, CTE or function wrote to the nodes that read it.
+//!
+//! Rows keep no order on their way through joins, motions and spills. So each *reader* of an order is given the order's
+//! keys here, before any rewrite, and the sort that they came from is removed. The readers are:
+//!
+//! - the client, a limit, and an expression that has an effect, each of which gets a sort beneath it;
+//! - an aggregate that collects its values, and a [`window`] function that tells peers apart;
+//! - another sort, whose ties the order breaks.
+//!
+//! [`RowOrders`] says which rows have an order. The keys' columns are carried up through the nodes between.
+//!
+//! Invariant: afterwards an order matters only where it is spelled out in the reader, or where the nodes between the
+//! reader and a sort pass their rows on in order.
+
+mod window;
+
+use std::collections::{BTreeMap, HashMap};
+
+use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
+use itertools::Itertools;
+use model::{Type, Value};
+use plan::logical::{CteId, JoinKind, Logical, Series};
+use plan::{Columns, RowOrder, RowOrders};
+
+use crate::decorrelate::filter_before_lateral;
+use crate::rewrite::contains;
+use crate::scalar::{columns_of, is_swayed_by_order};
+use crate::subquery_joins::{correlated_columns, joins_subquery};
+
+pub fn make_explicit(root: &mut Logical, columns: &mut Columns) {
+    let mut pass = Pass { orders: RowOrders::within(root), columns, definitions: HashMap::new() };
+    if pass.is_written(root) && !is_delivered(root) {
+        pass.sort(root, false);
+    } else {
+        pass.visit(root, false);
+    }
+}
+
+/// Whether the rows will come in their order without another sort.
+fn is_delivered(node: &Logical) -> bool {
+    match node {
+        Logical::Sort { .. } => true,
+        Logical::Limit { .. } if counts_rows(node) => true,
+        Logical::Series { input, .. } => is_one_stream(input),
+        Logical::Project { input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Limit { input, .. }
+        | Logical::With { body: input, .. } => is_delivered(input),
+        _ => false,
+    }
+}
+
+/// Whether the rows come from a limit, and so on one site. A subquery could be joined in above the limit.
+fn is_one_stream(node: &Logical) -> bool {
+    match node {
+        Logical::Limit { input, .. } => counts_rows(node) && !contains(input, &joins_subquery),
+        Logical::Project { input, .. } | Logical::Filter { input, .. } | Logical::Series { input, .. } => {
+            is_one_stream(input)
+        }
+        _ => false,
+    }
+}
+
+fn counts_rows(limit: &Logical) -> bool {
+    !matches!(limit, Logical::Limit { offset: 0, limit: None, .. })
+}
+
+struct Pass<'a> {
+    orders: RowOrders,
+    columns: &'a mut Columns,
+    /// The definitions of the CTEs whose bodies are being visited.
+    definitions: HashMap<CteId, Definition>,
+}
+
+struct Definition {
+    plan: Logical,
+    /// Set once a scan has asked for them. Each is a column.
+    keys: Option<Vec<SortKey>>,
+}
+
+impl Pass<'_> {
+    fn is_written(&self, node: &Logical) -> bool {
+        self.orders.of(node) == RowOrder::Written
+    }
+
+    fn is_ordered(&self, node: &Logical) -> bool {
+        self.orders.of(node) != RowOrder::Unspecified
+    }
+
+    /// Serves the readers in a plan. If the order of its rows `is_wanted`, which requires that they have one, returns
+    /// its keys. The plan then outputs their columns, and need no longer sort.
+    fn visit(&mut self, node: &mut Logical, is_wanted: bool) -> Vec<SortKey> {
+        if is_wanted {
+            // Otherwise rows that the filter drops would be numbered first.
+            filter_before_lateral(node);
+        }
+        let needs_sorted_input = self.needs_sorted_input(node);
+        match node {
+            Logical::Sort { input, keys } => {
+                self.break_ties(input, keys);
+                if !is_wanted && !keys.is_empty() {
+                    return Vec::new();
+                }
+                let keys = std::mem::take(keys);
+                *node = input.take();
+                keys
+            }
+            Logical::Project { input, .. }
+            | Logical::Filter { input, .. }
+            | Logical::Limit { input, .. }
+            | Logical::Insert { input, .. } => {
+                let keys = if needs_sorted_input { self.sort(input, is_wanted) } else { self.visit(input, is_wanted) };
+                pass_on(node, &keys);
+                keys
+            }
+            Logical::Aggregate { input, aggregates, .. } | Logical::GroupingSets { input, aggregates, .. } => {
+                self.aggregate(input, aggregates);
+                Vec::new()
+            }
+            Logical::Window { .. } => self.window(node, is_wanted),
+            Logical::With { cte, definition, body } => self.with(*cte, definition, body, is_wanted),
+            Logical::Recursive { seed: (seed, _), step: (step, _), .. } => {
+                // A recursion outputs its rows as they come.
+                for part in [seed, step] {
+                    _ = if self.is_written(part) { self.sort(part, false) } else { self.visit(part, false) };
+                }
+                Vec::new()
+            }
+            Logical::CteScan { cte, columns } if is_wanted => self.cte_scan(*cte, columns),
+            Logical::Values { columns, rows } if is_wanted => {
+                let position = self.columns.add("position", Type::Int8);
+                columns.push(position);
+                rows.iter_mut().zip(0..).for_each(|(row, number)| row.push(Expr::bigint(number)));
+                vec![ascending(position.into())]
+            }
+            Logical::Series { input, series } if is_wanted => {
+                self.keys_without_ties(input).into_iter().chain(key_of_series(series)).collect()
+            }
+            Logical::Join { kind, left, right, .. } if is_wanted => self.join(kind, left, right),
+            Logical::UnionAll { columns, inputs } if is_wanted => self.union(columns, inputs),
+            _ => {
+                node.inputs_mut().into_iter().for_each(|input| _ = self.visit(input, false));
+                Vec::new()
+            }
+        }
+    }
+
+    fn needs_sorted_input(&self, node: &Logical) -> bool {
+        match node {
+            Logical::Limit { input, .. } if counts_rows(node) => match self.orders.of(input) {
+                RowOrder::Written => true,
+                // The limit of a correlated subquery becomes a window, whose rows may be moved.
+                RowOrder::Positional => !input.free_columns().is_empty(),
+                RowOrder::Unspecified => false,
+            },
+            Logical::Project { input, .. } | Logical::Filter { input, .. } => {
+                node.exprs().into_iter().any(is_swayed_by_order) && self.is_written(input)
+            }
+            // Rows that are stored in order make narrow zones.
+            Logical::Insert { input, .. } => is_delivered(input) && self.is_written(input),
+            _ => false,
+        }
+    }
+
+    /// Like [`Self::visit`], and makes ordered rows come from a sort, under nothing but projections.
+    fn sort(&mut self, node: &mut Logical, is_wanted: bool) -> Vec<SortKey> {
+        if let Logical::Project { input, .. } = node {
+            let keys = self.sort(input, is_wanted);
+            pass_on(node, &keys);
+            return keys;
+        }
+        let keys = self.visit(node, true);
+        if !keys.is_empty() {
+            *node = Logical::Sort { input: Box::new(node.take()), keys: keys.clone() };
+        }
+        if is_wanted { keys } else { Vec::new() }
+    }
+
+    /// PostgreSQL does not sort rows again that are already in the order that it needs.
+    fn break_ties(&mut self, input: &mut Logical, keys: &mut Vec<SortKey>) {
+        let earlier = if keys.is_empty() { self.keys(input) } else { self.visit(input, self.is_written(input)) };
+        append(keys, earlier);
+    }
+
+    fn aggregate(&mut self, input: &mut Logical, aggregates: &mut [(Column, Aggregate)]) {
+        let readers = aggregates.iter_mut().filter(|(_, aggregate)| aggregate.is_swayed_by_order()).collect_vec();
+        let keys = self.visit(input, !readers.is_empty() && self.is_ordered(input));
+        readers.into_iter().for_each(|(_, aggregate)| aggregate.order_by.clone_from(&keys));
+    }
+
+    /// The keys of whatever order the rows have.
+    fn keys(&mut self, node: &mut Logical) -> Vec<SortKey> {
+        self.visit(node, self.is_ordered(node))
+    }
+
+    /// The same, but they tell all rows apart, so that the rows that one becomes stay together.
+    fn keys_without_ties(&mut self, node: &mut Logical) -> Vec<SortKey> {
+        let may_have_ties = self.is_written(node);
+        let keys = self.keys(node);
+        if may_have_ties { vec![ascending(self.number_rows(node, keys).into())] } else { keys }
+    }
+
+    fn join(&mut self, kind: &JoinKind, left: &mut Logical, right: &mut Logical) -> Vec<SortKey> {
+        let arguments = correlated_columns(left, right);
+        let follows_right = matches!(kind, JoinKind::Inner | JoinKind::Left)
+            && (left.has_at_most_one_row() || !arguments.is_empty())
+            && self.is_ordered(right);
+        let mut keys = if !follows_right {
+            self.keys(left)
+        } else if self.is_ordered(left) || left.has_at_most_one_row() {
+            self.keys_without_ties(left)
+        } else {
+            self.visit(left, false);
+            arguments.into_iter().map(|argument| ascending(argument.into())).collect()
+        };
+        append(&mut keys, self.visit(right, follows_right));
+        keys
+    }
+
+    /// Rows go by the number of their input, and then by its keys. Inputs share a column for keys that are alike.
+    fn union(&mut self, columns: &mut Vec<Column>, inputs: &mut [(Logical, Vec<Column>)]) -> Vec<SortKey> {
+        let mut shared: BTreeMap<usize, Vec<SortKey>> = BTreeMap::new();
+        let mut values = Vec::new();
+        for (input, _) in inputs.iter_mut() {
+            let mut own = HashMap::new();
+            for (position, key) in self.keys(input).into_iter().enumerate() {
+                let candidates = shared.entry(position).or_default();
+                let form = |key: &SortKey| (key.expr.ty(), key.descending, key.nulls_first);
+                let found = candidates.iter().position(|other| form(other) == form(&key)).unwrap_or_else(|| {
+                    candidates.push(SortKey { expr: self.columns.add("key", key.expr.ty()).into(), ..key });
+                    candidates.len() - 1
+                });
+                own.insert(column_of(&candidates[found]).id, key.expr);
+            }
+            values.push(own);
+        }
+        let branch = self.columns.add("branch", Type::Int8);
+        let keys = [ascending(branch.into())].into_iter().chain(shared.into_values().flatten()).collect_vec();
+        for (((input, outputs), mut own), number) in inputs.iter_mut().zip(values).zip(0..) {
+            own.insert(branch.id, Expr::bigint(number));
+            let value = |united: Column| {
+                (self.columns.add_like(united), own.remove(&united.id).unwrap_or(Expr::null(united.ty)))
+            };
+            let computed = keys.iter().map(column_of).map(value).collect_vec();
+            outputs.extend(computed.iter().map(|(column, _)| *column));
+            *input = input.take().extend(computed);
+        }
+        columns.extend(keys.iter().map(column_of));
+        keys
+    }
+
+    fn with(&mut self, cte: CteId, definition: &mut Logical, body: &mut Logical, is_wanted: bool) -> Vec<SortKey> {
+        self.definitions.insert(cte, Definition { plan: definition.take(), keys: None });
+        let keys = self.visit(body, is_wanted);
+        let Definition { plan, keys: read } = self.definitions.remove(&cte).expect("it has just been put there");
+        *definition = plan;
+        if read.is_none() {
+            self.visit(definition, false);
+        }
+        keys
+    }
+
+    fn cte_scan(&mut self, cte: CteId, columns: &mut Vec<(Column, ColumnId)>) -> Vec<SortKey> {
+        let Definition { mut plan, keys } = self.definitions.remove(&cte).expect("an ordered scan is inside its With");
+        let keys = keys.unwrap_or_else(|| {
+            // All the scans must agree on the order of rows that tie.
+            let mut keys = self.keys_without_ties(&mut plan);
+            let mut computed = Vec::new();
+            for key in &mut keys {
+                let column = self.columns.add("key", key.expr.ty());
+                computed.push((column, std::mem::replace(&mut key.expr, column.into())));
+            }
+            plan = plan.take().extend(computed);
+            keys
+        });
+        let read = |key: &SortKey| {
+            let own = self.columns.add_like(column_of(key));
+            columns.push((own, column_of(key).id));
+            SortKey { expr: own.into(), ..*key }
+        };
+        let own_keys = keys.iter().map(read).collect();
+        self.definitions.insert(cte, Definition { plan, keys: Some(keys) });
+        own_keys
+    }
+}
+
+fn ascending(expr: Expr) -> SortKey {
+    SortKey { expr, descending: false, nulls_first: false }
+}
+
+fn column_of(key: &SortKey) -> Column {
+    key.expr.as_column().expect("the key has been given a column")
+}
+
+/// Adds the keys that could break a tie.
+fn append(keys: &mut Vec<SortKey>, more: Vec<SortKey>) {
+    for key in more {
+        if keys.iter().all(|earlier| earlier.expr != key.expr) {
+            keys.push(key);
+        }
+    }
+}
+
+/// If the node is a projection, has it output the keys' columns too.
+fn pass_on(node: &mut Logical, keys: &[SortKey]) {
+    if let Logical::Project { input, exprs } = node
+        && !keys.is_empty()
+    {
+        let mut missing = columns_of(keys.iter().map(|key| &key.expr));
+        missing.retain(|id| exprs.iter().all(|(column, _)| column.id != *id));
+        exprs.extend(input.outputs().into_iter().filter(|it| missing.contains(&it.id)).map(|it| (it, it.into())));
+    }
+}
+
+fn key_of_series(series: &Series) -> Option<SortKey> {
+    match series.step {
+        Expr::Literal(Value::Int(step), _) => Some(SortKey { descending: step < 0, ..ascending(series.column.into()) }),
+        _ => series.distance_from_start().ok().filter(|key| !key.expr.is_volatile()),
+    }
+}
