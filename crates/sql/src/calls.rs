@@ -28,5 +28,7 @@ pub(crate) struct Calls {
     pub pending: Option<Invocation>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// Whether a definition is being bound, or a view that it reads. No call is made then.
+    pub are_only_defined: bool,
     pub has_any: bool,
 }

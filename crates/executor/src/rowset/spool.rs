@@ -52,7 +52,8 @@ pub struct Spool {
 
 impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
-        let spool = Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
+        let spool =
+            Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
         Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, most_held_bytes: usize::MAX })))
     }
 

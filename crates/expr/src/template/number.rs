@@ -303,7 +303,7 @@ impl Picture {
             (self.whole_digits + usize::from(value.scale)).min(MAX_DIGITS as usize) as u8,
             value.scale,
         )?;
-        if self.shift == 0 {
+        if !self.marks.contains(&Mark::Shift) {
             return Ok(value);
         }
         numeric::multiply(value, power(numeric::from_int(10), numeric::from_int(-i64::from(self.shift)))?)

@@ -12,7 +12,9 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::scalar::{ColumnSet, any, columns_of, ids, is_swayed_by_order, rejects_nulls, size, substitute, tells_equal_values_apart};
+use crate::scalar::{
+    ColumnSet, any, columns_of, ids, is_swayed_by_order, rejects_nulls, size, substitute, tells_equal_values_apart,
+};
 use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.

@@ -286,7 +286,10 @@ impl Binder<'_> {
         }
         for (key, output) in keys.iter().zip(outputs) {
             for form in other_forms(key).into_iter().filter(|form| !is_widened_key(form, &keys)) {
-                let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
+                // The output of a key that is compared by other bytes holds only those.
+                let shown = replacements.iter().find(|(own, _)| own == key && expr::needs_key(key.ty()));
+                let value = shown.map_or(output.into(), |(_, shown)| shown.clone());
+                let value = expr::coerce(value, form.ty(), Coercion::Explicit)?;
                 replacements.push((form, value));
             }
         }

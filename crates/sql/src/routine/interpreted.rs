@@ -63,7 +63,7 @@ impl Binder<'_> {
                 Expr::Literal(expr::array_value(ty, &elements), ty)
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
-            CallResult::Varies if self.recorder.is_some() && self.has_constant_arguments(&call) => Expr::null(ty),
+            CallResult::Varies if self.calls.are_only_defined && self.has_constant_arguments(&call) => Expr::null(ty),
             CallResult::Varies => return Err(needs_constant_arguments(&call)),
         };
         self.level().has_users_set = true;
@@ -88,7 +88,7 @@ impl Binder<'_> {
                 condition = failure(routine, &error, Type::Bool);
                 vec![types().map(Expr::null).collect()]
             }
-            CallResult::Varies if self.recorder.is_some() => Vec::new(),
+            CallResult::Varies if self.calls.are_only_defined => Vec::new(),
             CallResult::Varies if !routine.returns_set && call.callee.columns.len() == 1 => {
                 return self.project(Logical::unit(), [("value", for_each_row(call)), ("ordinality", Expr::bigint(1))]);
             }

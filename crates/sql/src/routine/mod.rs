@@ -87,9 +87,9 @@ impl Binder<'_> {
         };
         let row = match relation {
             _ if with_ordinality => WholeRow::Anonymous,
-            Some(id) if alias.is_none_or(|alias| alias.columns.is_empty()) => WholeRow::OfRelation(id),
+            Some(id) => WholeRow::OfRelation(id),
             None if names.len() == 1 => WholeRow::Scalar,
-            _ => WholeRow::Anonymous,
+            None => WholeRow::Anonymous,
         };
         names.extend(with_ordinality.then(|| "ordinality".to_owned()));
         let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
@@ -117,7 +117,8 @@ impl Binder<'_> {
             let is_whole_row = qualifier.is_empty() && self.source(name).is_ok();
             match self.column(qualifier, last) {
                 Err(error)
-                    if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) && !is_whole_row => {}
+                    if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE)
+                        && !is_whole_row => {}
                 column if variables.on_conflict == NameConflict::Error && (column.is_ok() || is_whole_row) => {
                     let message = format!("column reference \"{}\" is ambiguous", name.join("."));
                     return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)

@@ -129,7 +129,9 @@ impl Binder<'_> {
             (_, Some(Value::Bytes(bytes))) => {
                 let elements = expr::array_elements(&bytes, array.ty());
                 let elements: Vec<_> = match op {
-                    Some(_) if !is_membership && !expr::needs_key(array.ty().element().unwrap_or(Type::Unknown)) => extremes(elements),
+                    Some(_) if !is_membership && !expr::needs_key(array.ty().element().unwrap_or(Type::Unknown)) => {
+                        extremes(elements)
+                    }
                     _ => elements.take(MAX_LISTED + 1).collect(),
                 };
                 if elements.len() > MAX_LISTED {

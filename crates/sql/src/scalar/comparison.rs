@@ -5,7 +5,7 @@
 
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::{Result, SqlError, Type};
+use model::{Result, SqlError, SqlState, Type};
 use plan::logical::Logical;
 
 use super::{is_null, not, not_if, resolve_unknown};
@@ -222,7 +222,13 @@ impl Binder<'_> {
         let columns = columns.into_iter().map(Expr::Column).collect();
         let mut test = match compare_op(symbol).filter(|_| all) {
             Some(op) => self.compare_rows(opposite(op), value, columns)?,
-            None => not_if(all, self.apply(symbol, value, columns)?),
+            None => match self.apply(symbol, value, columns)? {
+                test if test.ty() == Type::Bool => not_if(all, test),
+                other => {
+                    let message = format!("row comparison operator must yield type boolean, not type {}", other.ty());
+                    return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+                }
+            },
         };
         self.record_operand(&mut test)?;
         Ok(not_if(all, self.mark(plan, test)))

@@ -50,6 +50,7 @@ impl<'a> Binder<'a> {
     fn recording(&self) -> Binder<'a> {
         let mut binder = self.for_stored_text();
         binder.recorder = Some(Box::default());
+        binder.calls.are_only_defined = true;
         binder
     }
 

@@ -201,7 +201,13 @@ impl Call {
             }
             _ => None,
         };
-        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate, total, first_tile: None })
+        Ok(Evaluation {
+            call: self.clone(),
+            frames: self.frame.map(FrameRule::finder),
+            aggregate,
+            total,
+            first_tile: None,
+        })
     }
 }
 
