@@ -15,7 +15,7 @@ use crate::logical::{CteId, JoinKind, Logical, Series};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RowOrder {
     Unspecified,
-    /// That of a series, an array or a VALUES list.
+    /// That in which a series, an array, a VALUES list or a recursion makes its rows.
     Positional,
     /// That of an ORDER BY.
     Written,
@@ -65,6 +65,8 @@ impl RowOrders {
             | Logical::Window { input, .. }
             | Logical::With { body: input, .. } => self.of(input),
             Logical::Insert { input, .. } => only_written(self.of(input)),
+            // It may be endless, so it is not sorted for a limit or for the client. It gives them its rows as they come.
+            Logical::Recursive { seed: (seed, _), .. } if self.of(seed) == Written => Positional,
             Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),
             Logical::UnionAll { inputs, .. } => {
                 only_written(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))

@@ -10,7 +10,7 @@ use plan::physical::{Motion, Node, Operator, Routing};
 /// It returns `None` if `query` promises an order whose keys were not found.
 pub(crate) fn expose_sort_keys(query: &Logical, root: &mut Node) -> Option<Vec<usize>> {
     let keys = expose(root)?;
-    if keys.is_empty() && is_ordered(query) {
+    if keys.is_empty() && query.row_order() != RowOrder::Unspecified {
         return None;
     }
     keys.iter().map(|key| root.columns.iter().position(|column| column == key)).collect()
@@ -31,12 +31,4 @@ fn expose(node: &mut Node) -> Option<Vec<Column>> {
         }
     }
     Some(keys)
-}
-
-fn is_ordered(query: &Logical) -> bool {
-    let has_order = |plan: &Logical| plan.row_order() != RowOrder::Unspecified;
-    // A recursion gives the rows of its first part first, in their order, but has no keys for that.
-    let mut has_ordered_seed = false;
-    query.visit(&mut |node| has_ordered_seed |= matches!(node, Logical::Recursive { seed, .. } if has_order(&seed.0)));
-    has_ordered_seed || has_order(query)
 }

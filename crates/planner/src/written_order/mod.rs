@@ -120,11 +120,11 @@ impl Pass<'_> {
             Logical::Window { .. } => self.window(node, is_wanted),
             Logical::With { cte, definition, body } => self.with(*cte, definition, body, is_wanted),
             Logical::Recursive { seed: (seed, _), step: (step, _), .. } => {
-                // A recursion outputs its rows as they come.
+                // A recursion runs on one site, and outputs its rows as they come.
                 for part in [seed, step] {
                     _ = if self.is_written(part) { self.sort(part, false) } else { self.visit(part, false) };
                 }
-                Vec::new()
+                Vec::from_iter(is_wanted.then(|| ascending(self.number_rows(node, Vec::new()).into())))
             }
             Logical::CteScan { cte, columns } if is_wanted => self.cte_scan(*cte, columns),
             Logical::Values { columns, rows } if is_wanted => {

@@ -45,7 +45,7 @@ END $$;
 SELECT first_above(4);
 
 -- A row that is a SQL function's only output is its whole result.
-CREATE FUNCTION pair(OUT a int, OUT b bigint) LANGUAGE sql AS 'SELECT (1, 2)';
+CREATE FUNCTION pair(OUT a int, OUT b int) LANGUAGE sql AS 'SELECT (1, 2)';
 SELECT * FROM pair();
 
 -- A view can be made of a view that calls a function.

@@ -37,6 +37,8 @@ SELECT k, md5(string_agg(id::text, ',')) FROM returned() GROUP BY k;
 SELECT k, md5(ARRAY(SELECT id FROM largest WHERE largest.k = o.k AND id > (SELECT count(*) FROM o))::text) FROM o;
 SELECT md5(json_agg(n)::text) FROM (SELECT id || ':' || count(*) OVER () AS n FROM largest WHERE k = 1) counted;
 WITH s AS (SELECT * FROM by_k) SELECT k, md5(string_agg(id::text, ',')), (SELECT count(*) FROM s) FROM s GROUP BY ROLLUP (k);
+WITH RECURSIVE r (id, depth) AS ((SELECT id, 0 FROM largest) UNION ALL SELECT id, depth + 1 FROM r WHERE depth < 1)
+SELECT id % 3, md5(string_agg(id::text, ',')) FROM r GROUP BY 1;
 -- Two readers of a WITH query agree on the order of rows that tie.
 WITH s AS (SELECT id FROM t ORDER BY k) SELECT (SELECT string_agg(id::text, ',') FROM s) = (SELECT string_agg(id::text, ',') FROM s WHERE id > (SELECT -max(k) FROM o));
 -- The elements of a row stay together, though rows tie.
@@ -72,8 +74,8 @@ SELECT sum(n * id) FROM d;
 TRUNCATE d RESTART IDENTITY;
 WITH added AS (INSERT INTO d (id) SELECT id FROM largest RETURNING n, id) SELECT md5(string_agg(n || ':' || id, ',')) FROM added;
 TRUNCATE d RESTART IDENTITY;
-WITH s AS (SELECT k, id FROM t ORDER BY x) INSERT INTO d (id, day) SELECT k, date '2020-01-01' + id FROM s ON CONFLICT DO NOTHING RETURNING *;
-WITH s AS (SELECT id FROM t ORDER BY x LIMIT 100) INSERT INTO d (id) SELECT id FROM s ON CONFLICT (id) DO UPDATE SET day = '2021-01-01';
+INSERT INTO d (id, day) WITH s AS (SELECT k, id FROM t ORDER BY x) SELECT k, date '2020-01-01' + id FROM s ON CONFLICT DO NOTHING RETURNING *;
+INSERT INTO d (id) WITH s AS (SELECT id FROM t ORDER BY x LIMIT 100) SELECT id FROM s ON CONFLICT (id) DO UPDATE SET day = '2021-01-01';
 SELECT sum(n * id), count(day) FROM d;
 TRUNCATE d RESTART IDENTITY;
 INSERT INTO d OVERRIDING SYSTEM VALUE SELECT nextval('s'), id, '2020-01-01' FROM t ORDER BY x;

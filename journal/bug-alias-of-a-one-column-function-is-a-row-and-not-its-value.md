@@ -1,0 +1,9 @@
+# Alias of a one column function is a row and not its value
+
+**How it showed.** `SELECT x FROM f() x` gave a row of one field for a user's function of one column.
+
+**Cause.** Its FROM item was always an anonymous record.
+
+**Fix.** It is now the value, or a row of the table that the function returns. As for a table, such a row whose columns have aliases is refused with 0A000; it had the wrong field names.
+
+**Test.** `bugs/wrong/alias-of-a-one-column-function-is-a-row-and-not-its-value.sql`, and `scripts/names_in_functions.sql`.

@@ -1,0 +1,33 @@
+# The order that a subquery wrote
+
+PostgreSQL passes rows from node to node in order, so people rely on an ORDER BY in a view, a WITH query or a function: they take its first rows,
+number them, collect them, and draw ids for them. Here rows keep no order through a join, a motion or a spill. Three places each looked a short
+way down the plan for a sort, and each stopped at other nodes.
+
+Now `plan::RowOrders` says which rows have an order, and one pass (`planner::written_order`) runs before any rewrite. It gives the order's keys to each *reader*:
+
+| Reader | Gets |
+| --- | --- |
+| the client, a limit, `nextval` or a function with an effect | a sort directly beneath it; sequences are then drawn on one segment |
+| `string_agg`, `array_agg` and the JSON aggregates | an ORDER BY of its own |
+| a window function that tells peers apart, and so DISTINCT ON | more sort keys, in a window of its own |
+| another sort | more sort keys |
+
+An order passes filters, projections, limits, subqueries, windows, sets, LATERAL, a join with one row, the left side of a left join, UNION ALL, WITH and RETURNING.
+It does not pass a grouping, DISTINCT or another join, where PostgreSQL's own order depends on its plan.
+
+| Instead | Why not |
+| --- | --- |
+| A physical property that every operator must deliver | Joins, spills, ranges and each rewrite would have to keep it, and one that forgot would be wrong only at size. Keys that are spelled out cannot be lost. |
+| Numbering all sorted rows at once | It would stop filters from sinking, and turn a top-N into a whole sort. Rows are numbered only where ties would show: beneath a set, and in a WITH query that is kept. |
+| A field of tie-breaking keys in a window | It changes the plan's format. `last_value` over a RANGE has its frame's ends found as row numbers instead. |
+
+## Costs
+
+No format changes. A query that reads a sorted subquery through a join or a window now sorts after it. `INSERT ... SELECT ... ORDER BY` into a serial column passes through one segment.
+An INSERT with RETURNING or ON CONFLICT numbers its rows with a window if they have an order or come from a WITH query.
+
+## Not kept
+
+A frame with EXCLUDE GROUP or EXCLUDE TIES, and a window with a volatile key, take peers in any order.
+Beneath a left side without an order, the LATERAL rows of left rows that have equal arguments are interleaved.
