@@ -49,6 +49,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
+    /// The names of the functions that it calls, without their schemas.
+    pub called_names: Vec<String>,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
 }
@@ -210,6 +212,7 @@ impl<'a> Binder<'a> {
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
             has_volatile_reads: !self.calls.volatile_reads.is_empty(),
+            called_names: self.calls.names.into_iter().collect(),
             call: self.calls.pending.map(Box::new),
         })
     }

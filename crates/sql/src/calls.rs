@@ -24,6 +24,8 @@ pub(crate) struct Calls {
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
+    /// The names of all the functions that it calls, without their schemas.
+    pub names: HashSet<String>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
     /// The functions that are being inlined, outermost first.

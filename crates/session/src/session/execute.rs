@@ -187,7 +187,13 @@ impl Session {
                 let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &view)).await?;
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
-                view = Box::pin(self.view_after_call(&bound.statement, bound.has_volatile_reads, view)).await?;
+                view = Box::pin(self.view_after_call(
+                    &bound.statement,
+                    bound.has_volatile_reads,
+                    &bound.called_names,
+                    view,
+                ))
+                .await?;
                 continue;
             }
             if let Some(table) = &bound.frozen {

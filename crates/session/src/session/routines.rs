@@ -176,6 +176,7 @@ impl Session {
         &mut self,
         statement: &Statement,
         has_volatile_reads: bool,
+        called_names: &[String],
         view: ReadView,
     ) -> Result<ReadView> {
         let has_written = !Arc::ptr_eq(&view.work, &self.open_transaction().work);
@@ -186,7 +187,9 @@ impl Session {
         let Some(write) = write_of(statement).filter(|_| has_written) else { return Ok(view) };
         let after = self.open_transaction().view().await?;
         let views = |catalog| Catalog::relations(catalog).filter(|relation| relation.query().is_some());
-        let means_the_same = view.catalog.routines().eq(after.catalog.routines())
+        // Other sessions may have defined functions meanwhile, which matters only if they have these names.
+        let is_unchanged = |name: &String| view.catalog.routines_named(name).eq(after.catalog.routines_named(name));
+        let means_the_same = called_names.iter().all(is_unchanged)
             && write.targets.iter().all(|target| view.catalog.get(target.root) == after.catalog.get(target.root))
             && views(&view.catalog).all(|it| after.catalog.get(it.id()).is_none_or(|now| now.query() == it.query()));
         if !means_the_same || any_node(&write.query.root, &|node| matches!(node, Logical::Scan(_))) {

@@ -35,9 +35,15 @@ impl Binder<'_> {
         }
     }
 
+    /// Notes that a function of this name is called, and says whether a user has defined one.
+    fn may_be_users(&mut self, name: &str) -> Result<bool> {
+        self.calls.names.insert(name.rsplit('.').next().unwrap_or(name).to_owned());
+        Ok(!self.candidate_routines(name)?.is_empty())
+    }
+
     /// Binds a call in an expression, unless it is of a built-in function.
     pub fn user_function(&mut self, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
-        if self.candidate_routines(name)?.is_empty() {
+        if !self.may_be_users(name)? {
             return Ok(None);
         }
         let call = match self.resolve_call(name, args, false)? {
@@ -62,7 +68,7 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<Option<(Logical, Source)>> {
-        if self.candidate_routines(name)?.is_empty() {
+        if !self.may_be_users(name)? {
             return Ok(None);
         }
         let own_name = name.rsplit('.').next().unwrap_or(name);

@@ -53,3 +53,13 @@ CREATE FUNCTION counted(n int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETU
 CREATE VIEW beneath AS SELECT counted(1) AS n, m FROM counted(2) m;
 CREATE VIEW above AS SELECT * FROM beneath;
 SELECT * FROM above;
+
+-- A write goes on although a function that it does not call was defined during its own call.
+CREATE FUNCTION defines() RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+    CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1';
+    INSERT INTO bill VALUES (8, 8);
+    RETURN 9;
+END $$;
+INSERT INTO bill SELECT defines(), 9;
+SELECT * FROM bill ORDER BY 1;
