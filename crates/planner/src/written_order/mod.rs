@@ -61,6 +61,12 @@ fn is_one_stream(node: &Logical) -> bool {
     }
 }
 
+/// A recursion may be endless, so its rows can be numbered only above its limit.
+fn limits_recursion(node: &Logical) -> bool {
+    matches!(node, Logical::Limit { limit: Some(_), .. })
+        && contains(node, &|it| matches!(it, Logical::Recursive { .. }))
+}
+
 fn counts_rows(limit: &Logical) -> bool {
     !matches!(limit, Logical::Limit { offset: 0, limit: None, .. })
 }
@@ -95,7 +101,12 @@ impl Pass<'_> {
             filter_before_lateral(node);
         }
         let needs_sorted_input = self.needs_sorted_input(node);
+        let ends_recursion = is_wanted && !needs_sorted_input && limits_recursion(node);
         match node {
+            Logical::Limit { input, .. } if ends_recursion => {
+                self.visit(input, false);
+                vec![ascending(self.number_rows(node, Vec::new()).into())]
+            }
             Logical::Sort { input, keys } => {
                 self.break_ties(input, keys);
                 if !is_wanted && !keys.is_empty() {

@@ -39,6 +39,8 @@ SELECT md5(json_agg(n)::text) FROM (SELECT id || ':' || count(*) OVER () AS n FR
 WITH s AS (SELECT * FROM by_k) SELECT k, md5(string_agg(id::text, ',')), (SELECT count(*) FROM s) FROM s GROUP BY ROLLUP (k);
 WITH RECURSIVE r (id, depth) AS ((SELECT id, 0 FROM largest) UNION ALL SELECT id, depth + 1 FROM r WHERE depth < 1)
 SELECT id % 3, md5(string_agg(id::text, ',')) FROM r GROUP BY 1;
+WITH RECURSIVE endless (id) AS ((SELECT id FROM largest LIMIT 2) UNION ALL SELECT id + 1 FROM endless)
+SELECT array_agg(id) FROM (SELECT id FROM endless LIMIT 5) first_rows;
 -- Two readers of a WITH query agree on the order of rows that tie.
 WITH s AS (SELECT id FROM t ORDER BY k) SELECT (SELECT string_agg(id::text, ',') FROM s) = (SELECT string_agg(id::text, ',') FROM s WHERE id > (SELECT -max(k) FROM o));
 -- The elements of a row stay together, though rows tie.
