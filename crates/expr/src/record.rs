@@ -53,6 +53,10 @@ pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = Field<'_>> {
     })
 }
 
+pub fn record_values(record: &[u8]) -> Result<Vec<(Value, Type)>> {
+    fields(record).map(|field| Ok((field.cell().into_value(field.ty)?, field.ty))).collect()
+}
+
 /// As in PostgreSQL, that a field has no equality is found only when records are compared.
 pub(crate) fn check_comparable(record: &[u8]) -> Result<()> {
     match fields(record).find(|field| matches!(field.ty.element().unwrap_or(field.ty), Type::Json | Type::Void)) {

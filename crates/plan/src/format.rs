@@ -317,6 +317,7 @@ model::formats! {
         0 => partition_by: Vec<Expr>,
         1 => order_by: Vec<SortKey>,
         2 => calls: Vec<(Column, WindowCall)>,
+        #[since(V2)] 3 => tie_breakers: Vec<SortKey>,
     }
 
     struct WindowCall { 0 => function: WindowFunction, 1 => frame: Frame }

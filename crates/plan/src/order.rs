@@ -1,13 +1,13 @@
 //! Which nodes of a logical plan have rows whose order a query may rely on.
 //!
 //! PostgreSQL passes rows from node to node in order, so the ORDER BY of a subquery still holds for whatever reads it.
-//! This module says where that is so, whatever plan PostgreSQL chooses. The planner then gives the order's keys to each
+//! This module says where that is so. The planner then gives the order's keys to each
 //! node that reads it.
 
 use std::collections::HashMap;
 
-use expr::{Expr, SortKey};
-use model::Result;
+use expr::{Coercion, Expr, SortKey};
+use model::{Result, Type};
 
 use crate::logical::{CteId, JoinKind, Logical, Series};
 
@@ -72,7 +72,7 @@ impl RowOrders {
                 only_written(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))
             }
             Logical::Join { kind: JoinKind::Full, .. } => Unspecified,
-            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, .. } => {
+            Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => {
                 if left.has_at_most_one_row() {
                     return self.of(right);
                 }
@@ -81,11 +81,8 @@ impl RowOrders {
                     return of_left;
                 }
                 let of_either = only_written(of_left.max(self.of(right)));
-                match kind {
-                    _ if of_either == Unspecified || is_lateral(left, right) => of_either,
-                    JoinKind::Left => only_written(of_left),
-                    _ => Unspecified,
-                }
+                // PostgreSQL keeps the order of the side that probes, which people write first.
+                if of_either == Unspecified || is_lateral(left, right) { of_either } else { only_written(of_left) }
             }
             Logical::Join { left, .. } => self.of(left),
             Logical::Scan(_)
@@ -122,8 +119,14 @@ impl Series {
     /// A key that rises along the series, whichever way it steps.
     pub fn distance_from_start(&self) -> Result<SortKey> {
         let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
-        let value = Expr::Column(self.column);
-        let start = self.start.clone();
+        // Two integers may be further apart than their own type holds.
+        let widened = |value: Expr| match value.ty() {
+            Type::Int4 => expr::coerce(value, Type::Int8, Coercion::Implicit),
+            Type::Int8 => expr::coerce(value, Type::NUMERIC, Coercion::Explicit),
+            _ => Ok(value),
+        };
+        let value = widened(Expr::Column(self.column))?;
+        let start = widened(self.start.clone())?;
         let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
         Ok(SortKey { expr, descending: false, nulls_first: false })
     }

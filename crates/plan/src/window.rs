@@ -3,11 +3,13 @@
 use expr::{Aggregate, Column, Expr, SortKey};
 
 /// Adds one column to each row for each call.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Window {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortKey>,
     pub calls: Vec<(Column, WindowCall)>,
+    /// The order of peers among themselves. They stay peers.
+    pub tie_breakers: Vec<SortKey>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -97,6 +99,7 @@ macro_rules! exprs {
         pub fn $exprs(&$($mut)? self) -> Vec<&$($mut)? Expr> {
             let mut exprs: Vec<_> = self.partition_by.$iter().collect();
             exprs.extend(self.order_by.$iter().map(|key| &$($mut)? key.expr));
+            exprs.extend(self.tie_breakers.$iter().map(|key| &$($mut)? key.expr));
             for (_, WindowCall { function, frame }) in &$($mut)? self.calls {
                 use WindowFunction::*;
                 match function {
@@ -125,11 +128,7 @@ impl Window {
 
     /// The results of the calls that must be made even if nothing uses them.
     pub fn unconditional_results(&self) -> Vec<Column> {
-        let alone = |call: &(Column, WindowCall)| Window {
-            partition_by: Vec::new(),
-            order_by: Vec::new(),
-            calls: vec![call.clone()],
-        };
+        let alone = |call: &(Column, WindowCall)| Window { calls: vec![call.clone()], ..Window::default() };
         let calls = self.calls.iter().filter(|call| alone(call).exprs().into_iter().any(Expr::runs_even_if_unused));
         calls.map(|(column, _)| *column).collect()
     }
@@ -138,7 +137,7 @@ impl Window {
     /// piece that takes, besides counts and totals of the rows between. It is at least 1.
     pub fn edge_rows(&self) -> Option<u32> {
         let reach = self.calls.iter().try_fold(1, |most, (_, call)| Some(call.reach()?.max(most)))?;
-        u32::try_from(reach).ok()
+        u32::try_from(reach).ok().filter(|_| self.tie_breakers.is_empty())
     }
 
     /// Whether any result depends on which rows have equal sort keys.

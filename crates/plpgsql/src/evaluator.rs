@@ -29,6 +29,7 @@ const SESSION_FUNCTIONS: [&str; 7] = [
 /// What binding an expression needs to know of a session.
 pub struct SessionFacts {
     pub(crate) catalog: Catalog,
+    pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
     search_path: Vec<String>,
@@ -37,10 +38,11 @@ pub struct SessionFacts {
 }
 
 impl SessionFacts {
-    pub fn of(session: &dyn Environment) -> Self {
+    pub fn of(session: &dyn Environment, settings: crate::Settings) -> Self {
         let answer = |name| Some((name, session.session_function(name, &[])?.ok()?));
         Self {
             catalog: session.catalog().clone(),
+            settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
             search_path: session.search_path(),

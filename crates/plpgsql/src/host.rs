@@ -9,6 +9,7 @@ use sql::Parsed;
 
 use crate::evaluator::Evaluator;
 use crate::runtime::Runtime;
+use crate::settings::Settings;
 
 /// What a SQL statement has given.
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub struct Reply {
 
 pub trait Host: Send {
     fn runtime(&self) -> &Arc<Runtime>;
+    fn settings(&self) -> Settings;
     /// For the catalog and the settings as they are now.
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.

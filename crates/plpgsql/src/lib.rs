@@ -14,6 +14,7 @@ mod parser;
 mod per_row;
 mod program;
 mod runtime;
+mod settings;
 
 pub use conditions::is_ledgerlines_own;
 pub use evaluator::{Evaluator, SessionFacts, constant_row};
@@ -21,3 +22,4 @@ pub use host::{Host, Reply};
 pub use interpreter::{call, too_deep};
 pub use per_row::with_routines;
 pub use runtime::{Notices, Runtime};
+pub use settings::Settings;

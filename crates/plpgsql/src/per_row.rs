@@ -12,12 +12,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
 use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
-use sql::Parsed;
+use sql::{Callee, Letters, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
 use crate::host::{Host, Reply};
 use crate::interpreter;
 use crate::runtime::{Notices, Runtime};
+use crate::settings::Settings;
 
 const DEEPEST_RECURSION: usize = 500;
 /// A call holds a thread, and nothing tells it that its cursor has been closed.
@@ -64,7 +65,7 @@ impl Routines {
         Arc::new(Evaluator::new(self.facts.clone(), self.runtime.clone(), self.context(), self.tentative.clone()))
     }
 
-    fn interpret(&self, id: ObjectId, element: Option<Type>, arguments: &[Value]) -> Result<Value> {
+    fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
         struct Restore(Option<(usize, Instant)>);
         impl Drop for Restore {
             fn drop(&mut self) {
@@ -81,7 +82,7 @@ impl Routines {
             return Err(interpreter::too_deep());
         }
         let _restore = Restore(ACTIVE.replace(Some((depth + 1, began))));
-        let callee = sql::callee_of(catalog, routine, element)?;
+        let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
         let mut host = RowHost { evaluator: self.evaluator(), began };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
@@ -115,9 +116,9 @@ impl System for Routines {
 
     fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value> {
         match (function, args) {
-            (FunctionId::ROUTINE, [Value::Int(id), element, arguments @ ..]) => {
+            (FunctionId::ROUTINE, [Value::Int(id), element, Value::Int(letters), arguments @ ..]) => {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
-                self.interpret(ObjectId(*id as u32), element, arguments)
+                self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], arguments)
             }
             (FunctionId::FAILURE, [Value::Text(state), Value::Text(message)]) => {
                 Err(SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message))
@@ -136,6 +137,10 @@ struct RowHost {
 impl Host for RowHost {
     fn runtime(&self) -> &Arc<Runtime> {
         &self.evaluator.runtime
+    }
+
+    fn settings(&self) -> Settings {
+        self.evaluator.facts.settings
     }
 
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {

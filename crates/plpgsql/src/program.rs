@@ -13,7 +13,7 @@ pub(crate) const CASE_SUBJECT: &str = "case subject";
 
 pub(crate) struct Program {
     pub block: Block,
-    pub on_conflict: NameConflict,
+    pub on_conflict: Option<NameConflict>,
 }
 
 pub(crate) struct Block {

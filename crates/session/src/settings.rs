@@ -321,17 +321,17 @@ impl Settings {
     }
 
     pub(crate) fn search_path(&self, user: &str, temp_schema: &str) -> Vec<String> {
-        let schema = |item: &str| match item.trim().strip_prefix('"').and_then(|quoted| quoted.strip_suffix('"')) {
-            Some(quoted) => quoted.replace("\"\"", "\""),
-            None => item.trim().to_lowercase(),
-        };
-        let schemas = self.text("search_path").split(',').map(schema).filter(|schema| !schema.is_empty());
+        let schemas = expr::split_identifiers(self.text("search_path")).into_iter().filter(|schema| !schema.is_empty());
         let resolve = |schema: String| match schema.as_str() {
             "$user" => user.to_owned(),
             "pg_temp" => temp_schema.to_owned(),
             _ => schema,
         };
         schemas.map(resolve).collect()
+    }
+
+    pub(crate) fn of_plpgsql(&self) -> plpgsql::Settings {
+        plpgsql::Settings::read(|name| self.get(name).ok())
     }
 
     pub(crate) fn disabled_rules(&self) -> RuleSet {
@@ -422,20 +422,6 @@ pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
     }
 }
 
-/// These settings change what a function does, and the interpreter has only their defaults.
-fn check_plpgsql_setting(name: &str, value: &str) -> Result<()> {
-    let defaults: &[&str] = match name.to_ascii_lowercase().as_str() {
-        "plpgsql.extra_errors" => &["none"],
-        "plpgsql.check_asserts" => &["on", "true", "t", "yes", "y", "1"],
-        "plpgsql.variable_conflict" => &["error"],
-        _ => return Ok(()),
-    };
-    if value.is_empty() || defaults.iter().any(|default| value.eq_ignore_ascii_case(default)) {
-        return Ok(());
-    }
-    Err(SqlError::unsupported(format_args!("setting {name} to \"{value}\"")))
-}
-
 /// Checks a value, and spells it as SHOW will.
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
@@ -446,7 +432,6 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
                 format!("invalid configuration parameter name \"{name}\""),
             ));
         }
-        check_plpgsql_setting(name, value)?;
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
     let invalid = || {

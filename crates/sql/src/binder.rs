@@ -378,7 +378,7 @@ impl<'a> Binder<'a> {
         let index = usize::from(index.ok_or_else(missing)?);
         let variables = self.calls.variables.clone();
         match self.parameters {
-            _ if index < variables.numbered => self.copy_of(variables.value(index, &[])?),
+            _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) => {
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)

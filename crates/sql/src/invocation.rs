@@ -16,6 +16,8 @@ pub struct Callee {
     pub routine: Arc<Routine>,
     /// What `anyelement` stands for.
     pub element: Option<Type>,
+    /// The collation of its arguments.
+    pub letters: crate::Letters,
     /// The columns of its result.
     pub columns: Vec<(String, Type)>,
 }

@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 use expr::{Coercion, Column, ColumnId, Expr};
-use model::{Result, SqlError, Type};
+use model::{Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
@@ -17,13 +17,20 @@ use crate::type_name::{check_collatable, knows_unicode};
 
 const MARK: &str = "(collate)";
 
-#[derive(Clone, Copy, PartialEq)]
-enum Letters {
+/// The letters that have cases under a collation.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Letters {
     /// No collation was named, so any that this meets wins.
+    #[default]
     Default,
     Ascii,
     Unicode,
     InDoubt,
+}
+
+impl Letters {
+    /// Each is at the position of its number.
+    pub const ALL: [Self; 4] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt];
 }
 
 #[derive(Default)]
@@ -80,7 +87,7 @@ impl LetterCases {
         }
     }
 
-    fn of_all<'e>(&self, values: impl Iterator<Item = &'e Expr>) -> Letters {
+    pub fn of_all<'e>(&self, values: impl Iterator<Item = &'e Expr>) -> Letters {
         values.map(|value| self.of(value)).fold(Letters::Default, |a, b| match (a, b) {
             (Letters::Default, other) | (other, Letters::Default) => other,
             _ if a == b => a,
@@ -113,9 +120,18 @@ impl LetterCases {
             || matches!(name, "~" | "~*" | "!~" | "!~*")
             || name == "substring" && args.get(1).is_some_and(|pattern| !pattern.ty().is_integer());
         refuse(
-            is_regex && !args.iter().all(|arg| self.is_plain(arg)),
+            is_regex && !args.iter().all(|arg| self.is_plain(arg)) && !args.iter().all(is_ascii_constant),
             "a regular expression under a collation that knows Unicode",
         )
+    }
+}
+
+fn is_ascii_constant(value: &Expr) -> bool {
+    match value {
+        Expr::Literal(Value::Text(text), _) => text.is_ascii(),
+        Expr::Literal(..) => true,
+        Expr::Call { name, args, .. } if name == MARK => is_ascii_constant(&args[0]),
+        _ => false,
     }
 }
 
@@ -126,6 +142,27 @@ fn lowered(text: &Expr) -> Result<Expr> {
 }
 
 impl Binder<'_> {
+    /// Gives a variable or a result of a function the collation of the call, if its type has one.
+    pub fn under_letters(&mut self, value: Expr, letters: Letters) -> Result<Expr> {
+        if matches!(letters, Letters::Default | Letters::Ascii) || check_collatable(value.ty()).is_err() {
+            return Ok(value);
+        }
+        let has_named_another = self.collation.is_some() || !self.stored_collations.is_empty();
+        let mut collate = |value, name| self.letter_cases.collate(value, name, self.columns.count(), has_named_another);
+        if letters == Letters::Unicode {
+            return collate(value, "C.utf8");
+        }
+        // Two marks that disagree leave it in doubt.
+        Ok(Expr::Coalesce(vec![collate(Expr::null(value.ty()), "C.utf8")?, collate(value, "C")?]))
+    }
+
+    pub fn variable(&mut self, position: usize, rest: &[String]) -> Result<Expr> {
+        let variables = self.calls.variables.clone();
+        let value = self.copy_of(variables.value(position, rest)?)?;
+        // The fields of a record have the collations of their columns.
+        self.under_letters(value, if rest.is_empty() { variables.letters } else { Letters::Default })
+    }
+
     /// A table's column keeps no collation, so it would come to answer otherwise than PostgreSQL's.
     pub fn check_may_store_collation(&self, field: &Field) -> Result<()> {
         if self.letter_cases.is_plain(&field.column.into()) {

@@ -57,6 +57,7 @@ pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
+pub use letter_case::Letters;
 pub use routine::{DeclaredType, callee_of, column_types};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,

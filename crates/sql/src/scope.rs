@@ -46,6 +46,8 @@ pub(crate) enum WholeRow {
     Anonymous,
     /// The same, but of the relation's own type.
     OfRelation(ObjectId),
+    /// A function's result, of a relation's type. Aliases name its fields in the statement, but not in its JSON.
+    OfResult(ObjectId),
     /// A relation whose columns have been given other names, which its own type does not have.
     Renamed,
     /// A record of its fields, which a stored definition cannot name, since that keeps no alias of a join.

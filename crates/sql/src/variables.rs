@@ -3,6 +3,8 @@
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 
+use crate::Letters;
+
 #[derive(Clone, Default)]
 pub struct Variables {
     /// Outermost first, so a later one hides an earlier one of its name.
@@ -10,6 +12,8 @@ pub struct Variables {
     /// How many of the first are also known as `$1`, `$2` and so on.
     pub numbered: usize,
     pub on_conflict: NameConflict,
+    /// As in PostgreSQL, every text variable has the collation of the call's arguments.
+    pub letters: Letters,
 }
 
 #[derive(Clone)]

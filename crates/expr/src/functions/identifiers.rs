@@ -4,7 +4,7 @@ use model::Type::{self, Bool, Int4, Text};
 use model::{Result, Value};
 
 use super::{Overload, function, ok};
-use crate::{array_elements, array_value};
+use crate::{MAX_NAME_BYTES, array_elements, array_value};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("hashtext", &[Text], Int4, |r| ok(i64::from(hash(r.bytes(0)) as i32))).infallible(),
@@ -19,6 +19,25 @@ pub const FUNCTIONS: &[Overload] = &[
         ok(options(r.bytes(0), |option| Some(option.split_once('=')?.1)))
     }),
 ];
+
+/// The names in a setting such as `search_path`. A comma within quotes is part of its name, and only ASCII is folded.
+pub fn split_identifiers(list: &str) -> Vec<String> {
+    let mut is_quoted = false;
+    let items = list.split(|c| {
+        is_quoted ^= c == '"';
+        c == ',' && !is_quoted
+    });
+    let name = |item: &str| {
+        let item = item.trim_ascii();
+        let mut name = match item.strip_prefix('"').and_then(|quoted| quoted.strip_suffix('"')) {
+            Some(quoted) => quoted.replace("\"\"", "\""),
+            None => item.to_ascii_lowercase(),
+        };
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        name
+    };
+    items.map(name).collect()
+}
 
 fn text_array(elements: &[Value]) -> Vec<u8> {
     let Value::Bytes(array) = array_value(Type::TEXT_ARRAY, elements) else { unreachable!("an array is bytes") };

@@ -307,7 +307,12 @@ impl Decorrelator<'_> {
     ) -> Logical {
         let number = self.columns.add("row_number", Type::Int8);
         let calls = vec![(number, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
-        let window = Window { partition_by: groups.iter().map(|group| (*group).into()).collect(), order_by, calls };
+        let window = Window {
+            partition_by: groups.iter().map(|group| (*group).into()).collect(),
+            order_by,
+            calls,
+            ..Window::default()
+        };
         let bound = |op, rows: u64| compare(op, number.into(), Expr::bigint(rows.try_into().unwrap_or(i64::MAX)));
         let after = (offset > 0).then(|| bound(expr::CompareOp::Gt, offset));
         let within = limit.map(|limit| bound(expr::CompareOp::LtEq, offset.saturating_add(limit)));

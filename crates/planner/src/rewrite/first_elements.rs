@@ -122,7 +122,7 @@ impl Ranking {
         let number = columns.add("row_number", Type::Int8);
         let call = WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() };
         let partition_by = keys.iter().map(|key| Expr::from(*key)).collect();
-        let window = Window { partition_by, order_by, calls: vec![(number, call)] };
+        let window = Window { partition_by, order_by, calls: vec![(number, call)], ..Window::default() };
         let mut computed = Vec::new();
         for (_, array) in &mut self.arrays {
             // A value that can fail is computed for every row, as it would have been.

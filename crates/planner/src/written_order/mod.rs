@@ -24,8 +24,11 @@ use plan::{Columns, RowOrder, RowOrders};
 
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
-use crate::scalar::{columns_of, is_swayed_by_order};
+use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order};
 use crate::subquery_joins::{correlated_columns, joins_subquery};
+
+/// A VALUES list of so few rows draws from a sequence in order without a sort.
+const MOST_UNSORTED_VALUES: usize = 1000;
 
 pub fn make_explicit(root: &mut Logical, columns: &mut Columns) {
     let mut pass = Pass { orders: RowOrders::within(root), columns, definitions: HashMap::new() };
@@ -63,8 +66,48 @@ fn is_one_stream(node: &Logical) -> bool {
 
 /// A recursion may be endless, so its rows can be numbered only above its limit.
 fn limits_recursion(node: &Logical) -> bool {
-    matches!(node, Logical::Limit { limit: Some(_), .. })
-        && contains(node, &|it| matches!(it, Logical::Recursive { .. }))
+    matches!(node, Logical::Limit { limit: Some(_), .. }) && has_recursion(node)
+}
+
+/// Whether it pairs all rows of two FROM items. The WHERE that joins them could not sink beneath a numbering of its rows.
+fn is_product(node: &Logical) -> bool {
+    match node {
+        Logical::Join { kind, left, right, condition } => {
+            let is_unconditional = *kind == JoinKind::Inner && *condition == Expr::TRUE;
+            let multiplies = !left.has_at_most_one_row() && !right.has_at_most_one_row();
+            is_unconditional && multiplies && correlated_columns(left, right).is_empty() || is_product(left)
+        }
+        Logical::Series { input, .. } => is_product(input),
+        _ => false,
+    }
+}
+
+fn has_recursion(node: &Logical) -> bool {
+    contains(node, &|it| matches!(it, Logical::Recursive { .. }))
+}
+
+/// Whether rows in a positional order could be shared among workers. One short VALUES list is one batch, and a recursion
+/// may be endless.
+fn may_be_shuffled(node: &Logical) -> bool {
+    let is_shared = |it: &Logical| match it {
+        Logical::Values { rows, .. } => rows.len() > MOST_UNSORTED_VALUES,
+        _ => matches!(it, Logical::Series { .. } | Logical::Join { .. } | Logical::CteScan { .. }),
+    };
+    contains(node, &is_shared) && !has_recursion(node)
+}
+
+/// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end.
+fn limit_recursions(node: &mut Logical, rows: u64) {
+    match node {
+        Logical::Project { input, .. } => limit_recursions(input, rows),
+        Logical::UnionAll { inputs, .. } => {
+            for (input, _) in inputs.iter_mut().filter(|(input, _)| has_recursion(input)) {
+                limit_recursions(input, rows);
+                *input = Logical::Limit { input: Box::new(input.take()), offset: 0, limit: Some(rows) };
+            }
+        }
+        _ => {}
+    }
 }
 
 fn counts_rows(limit: &Logical) -> bool {
@@ -101,6 +144,9 @@ impl Pass<'_> {
             filter_before_lateral(node);
         }
         let needs_sorted_input = self.needs_sorted_input(node);
+        if let (true, Logical::Limit { input, offset, limit: Some(limit) }) = (needs_sorted_input, &mut *node) {
+            limit_recursions(input, offset.saturating_add(*limit));
+        }
         let ends_recursion = is_wanted && !needs_sorted_input && limits_recursion(node);
         match node {
             Logical::Limit { input, .. } if ends_recursion => {
@@ -165,7 +211,14 @@ impl Pass<'_> {
                 RowOrder::Unspecified => false,
             },
             Logical::Project { input, .. } | Logical::Filter { input, .. } => {
-                node.exprs().into_iter().any(is_swayed_by_order) && self.is_written(input)
+                node.exprs().into_iter().any(is_swayed_by_order)
+                    && match self.orders.of(input) {
+                        RowOrder::Written => true,
+                        RowOrder::Positional => {
+                            node.exprs().into_iter().any(draws_from_sequence) && may_be_shuffled(input)
+                        }
+                        RowOrder::Unspecified => false,
+                    }
             }
             // Rows that are stored in order make narrow zones.
             Logical::Insert { input, .. } => is_delivered(input) && self.is_written(input),
@@ -206,7 +259,7 @@ impl Pass<'_> {
 
     /// The same, but they tell all rows apart, so that the rows that one becomes stay together.
     fn keys_without_ties(&mut self, node: &mut Logical) -> Vec<SortKey> {
-        let may_have_ties = self.is_written(node);
+        let may_have_ties = self.is_written(node) && !is_product(node);
         let keys = self.keys(node);
         if may_have_ties { vec![ascending(self.number_rows(node, keys).into())] } else { keys }
     }

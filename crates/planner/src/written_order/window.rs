@@ -2,10 +2,12 @@
 //!
 //! The order's keys are added to the window's own, for the calls that can tell peers apart. That would change which rows
 //! are peers, so the other calls stay in a window of their own. A call that does both, such as `last_value` over a RANGE,
-//! has its frame's ends found first, as row numbers.
+//! has its frame's ends found first, as row numbers. A frame that excludes peers is not one range of those, so its window
+//! is given [`Window::tie_breakers`].
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use model::Type;
+use model::version::{self, FormatVersion};
 use plan::logical::Logical;
 use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
@@ -39,10 +41,11 @@ impl Pass<'_> {
 
     /// Returns the windows that replace this one, and the column that numbers the rows of each partition.
     fn with_ties_broken(&mut self, input: Logical, window: Window, earlier: Vec<SortKey>) -> (Logical, Column) {
-        let Window { partition_by, order_by, calls } = window;
+        let Window { partition_by, order_by, calls, .. } = window;
         let mut by_rows = Calls::new();
         let mut by_peers = Calls::new();
         let mut by_numbers = Calls::new();
+        let mut tie_breakers = Vec::new();
         let existing = calls.iter().find(|(_, call)| call.function == WindowFunction::RowNumber).map(|call| call.0);
         let number = existing.unwrap_or_else(|| {
             by_rows.push(self.row_number());
@@ -50,7 +53,12 @@ impl Pass<'_> {
         });
         for (result, mut call) in calls {
             let excludes_peers = matches!(call.frame.exclusion, FrameExclusion::Group | FrameExclusion::Ties);
-            if !tells_peers_apart(&call) || call.looks_at_peers() && excludes_peers {
+            if !tells_peers_apart(&call) {
+                by_peers.push((result, call));
+            } else if call.looks_at_peers() && excludes_peers {
+                if version::allows(FormatVersion::V2) {
+                    tie_breakers = vec![ascending(number.into())];
+                }
                 by_peers.push((result, call));
             } else if !call.looks_at_peers() {
                 by_rows.push((result, call));
@@ -65,12 +73,16 @@ impl Pass<'_> {
         }
         let mut all_keys = order_by.clone();
         append(&mut all_keys, earlier);
-        let windows = [(all_keys, by_rows), (order_by, by_peers), (vec![ascending(number.into())], by_numbers)];
-        let add = |plan, (order_by, calls)| {
-            let window = Window { partition_by: partition_by.clone(), order_by, calls };
+        let windows = [
+            (all_keys, Vec::new(), by_rows),
+            (order_by, tie_breakers, by_peers),
+            (vec![ascending(number.into())], Vec::new(), by_numbers),
+        ];
+        let add = |plan, (order_by, tie_breakers, calls)| {
+            let window = Window { partition_by: partition_by.clone(), order_by, calls, tie_breakers };
             Logical::Window { input: Box::new(plan), window }
         };
-        (windows.into_iter().filter(|(_, calls)| !calls.is_empty()).fold(input, add), number)
+        (windows.into_iter().filter(|(.., calls)| !calls.is_empty()).fold(input, add), number)
     }
 
     /// The same frame, for a window that is ordered by `number`. The calls that find its ends are added to `calls`.
@@ -93,7 +105,7 @@ impl Pass<'_> {
     /// Adds a column that counts all the rows in this order.
     pub(super) fn number_rows(&mut self, node: &mut Logical, order_by: Vec<SortKey>) -> Column {
         let (number, call) = self.row_number();
-        let window = Window { partition_by: Vec::new(), order_by, calls: vec![(number, call)] };
+        let window = Window { order_by, calls: vec![(number, call)], ..Window::default() };
         *node = Logical::Window { input: Box::new(node.take()), window };
         number
     }

@@ -106,6 +106,12 @@ impl Frame {
         (rest.is_empty() && matches!(self.variables.list[position].content, Content::Record(_))).then_some(position)
     }
 
+    /// How many fields of a row these targets take. A `record` takes any number.
+    pub fn fields_wanted(&self, targets: &[Vec<String>]) -> Option<usize> {
+        let record = if let [only] = targets { self.record(only) } else { None };
+        Some(record.map_or(targets.len(), |position| self.slots[position].types.len())).filter(|count| *count > 0)
+    }
+
     /// Replaces a value without any check of its type.
     pub fn put(&mut self, position: usize, content: Content) -> Result<()> {
         let exprs: Vec<_> = match &content {

@@ -63,7 +63,8 @@ pub fn call<'a>(
     on_a_deep_stack(async move {
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
-        let variables = Arc::new(Variables { on_conflict: compiled.program.on_conflict, ..Variables::default() });
+        let on_conflict = compiled.program.on_conflict.unwrap_or_else(|| host.settings().on_conflict);
+        let variables = Arc::new(Variables { on_conflict, letters: callee.letters, ..Variables::default() });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
         let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
         let mut interpreter =
@@ -192,6 +193,12 @@ impl Interpreter<'_> {
     }
 
     async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
+        if self.frame.fields_wanted(targets).is_some_and(|wanted| wanted != row.len())
+            && self.host.settings().counts_targets
+        {
+            let message = "number of source and target fields in assignment does not match";
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         let evaluator = self.evaluator().await?;
         self.frame.assign_row(targets, row, &evaluator.context)
     }

@@ -47,7 +47,9 @@ impl Interpreter<'_> {
                 let cursor = self.query(query, 1).await?;
                 self.return_rows(cursor, 1).await?;
             }
-            Statement::Assert { condition, message } if !self.is_true(condition).await? => {
+            Statement::Assert { condition, message }
+                if self.host.settings().checks_asserts && !self.is_true(condition).await? =>
+            {
                 let text = if let Some(message) = message { self.text(message).await? } else { None };
                 return Err(SqlError::new(SqlState::ASSERT_FAILURE, text.as_deref().unwrap_or("assertion failed")));
             }
@@ -152,14 +154,31 @@ impl Interpreter<'_> {
         if !has_same_types && self.callee.routine.language == Language::PlPgSql {
             return Err(wrong_structure());
         }
-        if matches!(cursor.columns[..], [(_, Type::Record(_))]) && self.callee.returns_row() {
-            return Err(SqlError::unsupported("returning a row as one value from a function that is not inlined"));
-        }
+        let has_whole_rows = matches!(cursor.columns[..], [(_, Type::Record(_))]) && self.callee.returns_row();
         for _ in 0..most {
             let Some(row) = cursor.next().await? else { break };
-            self.return_converted(row).await?;
+            if has_whole_rows {
+                self.return_record(row[0].1.clone(), row[0].2).await?;
+            } else {
+                self.return_converted(row).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Returns the fields of a row that is one value. If they are too many for a result of one column, it goes there whole.
+    async fn return_record(&mut self, record: Value, ty: Type) -> Result<()> {
+        let columns = &self.callee.columns;
+        let Value::Bytes(bytes) = &record else { return self.frame.return_row(vec![Value::Null; columns.len()]) };
+        let fields = match expr::record_values(bytes)? {
+            fields if fields.len() == columns.len() => fields,
+            _ if columns.len() == 1 => vec![(record, ty)],
+            _ => return Err(wrong_structure()),
+        };
+        let evaluator = self.evaluator().await?;
+        let converted =
+            |(field, (_, to)): (_, &(String, Type))| convert(field, DeclaredType::plain(*to), &evaluator.context);
+        self.frame.return_row(fields.into_iter().zip(columns).map(converted).collect::<Result<_>>()?)
     }
 
     async fn return_converted(&mut self, row: Row) -> Result<()> {
@@ -174,7 +193,8 @@ impl Interpreter<'_> {
     }
 
     async fn run_into(&mut self, source: &Source, Into { targets, is_strict }: &Into) -> Result<()> {
-        let allows_one_row = *is_strict || matches!(source, Source::Static(statement) if !statement.is_query());
+        let allows_one_row = *is_strict
+            || matches!(source, Source::Static(statement) if !statement.is_query() || self.host.settings().refuses_more_rows);
         let is_dynamic = matches!(source, Source::Dynamic { .. });
         // EXECUTE runs its query to the end, and counts all of the rows.
         let most_rows = if is_dynamic { u64::MAX } else { 1 + u64::from(allows_one_row) };

@@ -22,12 +22,12 @@ struct Parser<'a> {
 
 pub(super) fn program(routine: &Routine) -> Result<Program> {
     let mut parser = Parser { tokens: Tokens::new(&routine.body)?, routine, enclosing: Vec::new(), depth: 0 };
-    let mut on_conflict = NameConflict::Error;
+    let mut on_conflict = None;
     while parser.tokens.eat("#") {
         on_conflict = match (parser.tokens.identifier()?.as_str(), parser.tokens.identifier()?.as_str()) {
-            ("variable_conflict", "error") => NameConflict::Error,
-            ("variable_conflict", "use_column") => NameConflict::UseColumn,
-            ("variable_conflict", "use_variable") => NameConflict::UseVariable,
+            ("variable_conflict", "error") => Some(NameConflict::Error),
+            ("variable_conflict", "use_column") => Some(NameConflict::UseColumn),
+            ("variable_conflict", "use_variable") => Some(NameConflict::UseVariable),
             (option, _) => return Err(SqlError::unsupported(format!("#{option} with this value"))),
         };
     }

@@ -41,5 +41,5 @@ fn sql_program(routine: &Routine) -> Result<Program> {
     let body = statements.into_iter().map(Statement::Perform).chain([last]);
     let body = (1..).zip(body).map(|(line, statement)| Step { line, statement }).collect();
     let block = Block { label: None, declarations: Vec::new(), body, handlers: Vec::new() };
-    Ok(Program { block, on_conflict: NameConflict::UseColumn })
+    Ok(Program { block, on_conflict: Some(NameConflict::UseColumn) })
 }

@@ -372,7 +372,10 @@ impl Session {
     pub(super) fn facts_at(&self, view: &ReadView, context: &expr::Context) -> plpgsql::SessionFacts {
         let provisions = Provisions::default();
         let supply = provisions.supply(None);
-        plpgsql::SessionFacts::of(&Environment { session: self, supply, view, context: context.clone() })
+        plpgsql::SessionFacts::of(
+            &Environment { session: self, supply, view, context: context.clone() },
+            self.settings.of_plpgsql(),
+        )
     }
 
     /// A context in which only the system's own functions can be called.

@@ -335,6 +335,10 @@ impl Host for SessionHost<'_> {
         &self.session.routines.runtime
     }
 
+    fn settings(&self) -> plpgsql::Settings {
+        self.session.settings.of_plpgsql()
+    }
+
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {
         Box::pin(async move {
             if let Some(evaluator) = &self.evaluator {

@@ -164,7 +164,12 @@ impl Binder<'_> {
             let label = Some(routine.name.name.clone());
             list.push(Variable { name: parameter.name.clone(), label, content: Content::Scalar(value) });
         }
-        let variables = Arc::new(Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn });
+        let variables = Arc::new(Variables {
+            numbered: list.len(),
+            list,
+            on_conflict: NameConflict::UseColumn,
+            ..Variables::default()
+        });
         let mut made_once = Default::default();
         if call.is_made_once && conditions.is_empty() {
             made_once = once::calls_in_body(query, &self.catalog);
@@ -187,7 +192,7 @@ impl Binder<'_> {
         }
         // As in PostgreSQL, an only output that is a row is the function's whole row.
         if let [(_, record)] = rows.outputs.as_slice()
-            && matches!(record.ty(), Type::Record(_))
+            && self.shape_of(record.ty()).is_some_and(|shape| shape.fields.len() == call.callee.columns.len())
             && call.callee.returns_row()
         {
             rows.outputs = self.fields_of(record)?;

@@ -16,7 +16,6 @@ use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
-use crate::refusal::refuse;
 use crate::syntax::Command;
 
 fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
@@ -32,7 +31,9 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
 fn for_each_row(Call { callee, arguments, .. }: Call) -> Expr {
     let routine = &callee.routine;
     let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
-    let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid))].into_iter().chain(arguments).collect();
+    let letters = Expr::bigint(callee.letters as i64);
+    let args =
+        [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters].into_iter().chain(arguments).collect();
     let is_volatile = routine.volatility == Volatility::Volatile;
     system_call(FunctionId::ROUTINE, &routine.name.name, is_volatile, args, callee.columns[0].1)
 }
@@ -48,7 +49,10 @@ impl Binder<'_> {
     pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
         let ty = call.callee.columns[0].1;
         Ok(match self.result_of(&call)? {
-            CallResult::Rows(rows) => Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty),
+            CallResult::Rows(rows) => {
+                let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
+                self.under_letters(value, call.callee.letters)?
+            }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies => for_each_row(call),
         })
@@ -131,11 +135,6 @@ impl Binder<'_> {
 
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
-        // A variable keeps no collation.
-        refuse(
-            !call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument)),
-            "passing a collation that knows Unicode to a function that is not inlined",
-        )?;
         let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
         if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);

@@ -79,7 +79,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
         Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
         Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
     };
-    Ok(Callee { routine: routine.clone(), element, columns })
+    Ok(Callee { routine: routine.clone(), element, letters: crate::Letters::Default, columns })
 }
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
@@ -262,7 +262,8 @@ impl Binder<'_> {
                 arguments.push(value);
             }
         }
-        let callee = callee_of(&self.catalog, routine, *element)?;
+        let letters = self.letter_cases.of_all(arguments.iter());
+        let callee = Callee { letters, ..callee_of(&self.catalog, routine, *element)? };
         Ok(Call { callee, arguments, is_made_once: false, output_arguments })
     }
 }

@@ -93,7 +93,7 @@ impl Binder<'_> {
         };
         let row = match relation {
             _ if with_ordinality => WholeRow::Anonymous,
-            Some(id) => WholeRow::OfRelation(id),
+            Some(id) => WholeRow::OfResult(id),
             None if names.len() == 1 => WholeRow::Scalar,
             None => WholeRow::Anonymous,
         };
@@ -133,7 +133,7 @@ impl Binder<'_> {
                 column => return column.map(Expr::Column),
             }
         }
-        self.copy_of(variables.value(position, rest)?)
+        self.variable(position, rest)
     }
 
     /// The fields of `name.*`, if that is a record.

@@ -93,7 +93,12 @@ impl Binder<'_> {
         }
         let fields = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
         refuse(source.row == WholeRow::Renamed, "a whole row of a table whose columns are given aliases")?;
-        let record = self.record_of(fields, if let WholeRow::OfRelation(id) = source.row { Some(id) } else { None })?;
+        let relation = if let WholeRow::OfRelation(id) | WholeRow::OfResult(id) = source.row { Some(id) } else { None };
+        let mut record = self.record_of(fields, relation)?;
+        if let (WholeRow::OfResult(id), Expr::Call { args, .. }) = (source.row, &mut record) {
+            let columns = self.catalog.row_columns(id)?;
+            args[0] = expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained())));
+        }
         if source.outer_joins == 0 {
             return Ok(record);
         }

@@ -169,7 +169,7 @@ impl Binder<'_> {
             None => {
                 let partition_by = over.partition_by.clone();
                 let order_by = over.order_by.clone();
-                windows.push(Window { partition_by, order_by, calls: vec![(column, call)] });
+                windows.push(Window { partition_by, order_by, calls: vec![(column, call)], ..Window::default() });
             }
         }
         column.into()

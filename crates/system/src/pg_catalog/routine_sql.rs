@@ -71,11 +71,7 @@ pub fn definition(snapshot: &Snapshot, routine: &Routine) -> String {
     let properties: String = properties.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect();
     lines.extend(Some(properties).filter(|properties| !properties.is_empty()));
     for (name, value) in &routine.settings {
-        let items = if name == "search_path" {
-            value.split(',').map(|it| it.trim().trim_matches('"')).collect()
-        } else {
-            vec![&**value]
-        };
+        let items = if name == "search_path" { expr::split_identifiers(value) } else { vec![value.to_string()] };
         let literals: Vec<_> = items.into_iter().map(|item| format!("'{}'", item.replace('\'', "''"))).collect();
         lines.push(format!(" SET {name} TO {}", literals.join(", ")));
     }

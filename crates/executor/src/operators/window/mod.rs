@@ -81,12 +81,13 @@ fn prepare(node: &Node, spec: &plan::Window, first_on_tape: Option<Column>, setu
             None => Output::Tape(to_tape.add(&(*column).into())?),
         });
     }
-    let order = partitioning.order();
+    let mut order = partitioning.order();
     if calls.iter().any(Call::needs_peers) {
         sorted_columns = to_sort.types().count();
     } else {
         partitioning.peers.clear();
     }
+    order.extend(Order::of_keys(&spec.tie_breakers, &mut to_sort)?);
     Ok(Arc::new(Window {
         order,
         to_sort,
@@ -109,7 +110,7 @@ pub fn minimum_memory(_node: &Node) -> usize {
 /// The input's columns that are output, or that the window's calls use.
 fn carried_columns(node: &Node, spec: &plan::Window) -> Vec<Column> {
     let mut needed: BTreeSet<_> = node.column_ids().into_iter().collect();
-    let mut spec = plan::Window { partition_by: Vec::new(), ..spec.clone() };
+    let mut spec = plan::Window { partition_by: Vec::new(), tie_breakers: Vec::new(), ..spec.clone() };
     if !spec.calls.iter().any(|(_, call)| call.frame.has_value_bound()) {
         spec.order_by.clear();
     }

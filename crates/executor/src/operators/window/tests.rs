@@ -30,8 +30,12 @@ fn integer(value: i128) -> Expr {
 fn windowed(sample: &Sample, order_by: &[SortKey], calls: &[(Type, WindowCall)], setup: &Setup) -> Result<Vec<Row>> {
     let calls: Vec<_> = calls.iter().enumerate().map(|(n, (ty, call))| (sample.result(n, *ty), call.clone())).collect();
     let columns = sample.columns.iter().copied().chain(calls.iter().map(|(column, _)| *column)).collect();
-    let spec =
-        plan::Window { partition_by: vec![sample.columns[PARTITION].into()], order_by: order_by.to_vec(), calls };
+    let spec = plan::Window {
+        partition_by: vec![sample.columns[PARTITION].into()],
+        order_by: order_by.to_vec(),
+        calls,
+        tie_breakers: Vec::new(),
+    };
     let mut rows = sample.run(window(&sample.node(Operator::Window(spec), columns), setup)?, setup.workers)?;
     rows.sort_by(|a, b| compare(a, b, &[ascending(sample.columns[PARTITION])]));
     Ok(rows)
