@@ -3,7 +3,8 @@
 
     regress.py CHECKOUT [CHECKOUT ...] [--only join window] [--log outcomes.jsonl]
 
-It prints each difference and then the count of each verdict, and exits with 1 if any verdict is DIFFERENT.
+It prints each difference and then the count of each verdict, and exits with 1 if any verdict is DIFFERENT. The statements that
+regression/differences.txt lists, each under its reason, are counted apart and may differ.
 The suites' expected outputs are not used. regression/comparison.py has the rules.
 
 The suites hold shell commands, programs and C functions. None is run: backslash commands are only read, only the
@@ -29,6 +30,7 @@ from regression.client import Client
 from regression.comparison import BROKEN, Outcome, Pair
 
 PORTS_PER_CLUSTER = 100
+DIFFERENCES = Path(__file__).with_name("regression") / "differences.txt"
 
 
 @cache
@@ -94,7 +96,7 @@ def work(args, index, files, results):
                 superuser.require("CREATE ROLE ledgerline LOGIN")
             for file in iter(files.get, None):
                 outcomes = run_file(file, cluster.dsn, superuser_dsn, args.timeout)
-                results.put([record(f"{file}:{statement.line}", statement.sql, outcome) for statement, outcome in outcomes])
+                results.put([record(f"{name_of(file)}:{statement.line}", statement.sql, outcome) for statement, outcome in outcomes])
             faults = cluster.panics() + ["a process died"] * cluster.has_lost_a_process()
             results.put([record(f"cluster {index}", "", Outcome(BROKEN, fault)) for fault in faults])
     except Exception as error:
@@ -102,6 +104,22 @@ def work(args, index, files, results):
         raise
     finally:
         results.put(None)
+
+
+def name_of(file):
+    """Both suites have most of the files."""
+    return f"{'cloudberry' if file.with_name('olap_setup.sql').exists() else 'postgresql'}/{file.name}"
+
+
+def listed_differences():
+    """Each statement's place, with the verdict that it may have."""
+    listed = {}
+    for line in DIFFERENCES.read_text().splitlines():
+        if line and not line.startswith("#"):
+            places, verdict = line.split(" ", 1)
+            file, lines = places.split(":")
+            listed |= {f"{file}:{number}": verdict for number in lines.split(",")}
+    return listed
 
 
 def record(place, sql, outcome):
@@ -137,10 +155,13 @@ def main():
         multiprocessing.Process(target=work, args=(args, index, files, results)).start()
 
     counts = Counter()
+    listed = listed_differences()
     with open(args.log, "w") as log:
         for _ in range(jobs):
             for records in iter(results.get, None):
                 for each in records:
+                    if listed.get(each["place"]) == each["verdict"]:
+                        each["verdict"] = f"listed, with its reason: {each['verdict']}"
                     counts[each["verdict"]] += 1
                     print(json.dumps(each), file=log)
                     if is_difference(each["verdict"]):

@@ -2,6 +2,7 @@
 
 A statement runs in a transaction or savepoint of its own on each side, and is kept only if both sides succeeded and
 agreed. A write's answer includes its table's contents afterwards. So a difference is never the echo of an earlier one.
+No rollback undoes a draw from a sequence, so those are put back by hand.
 
 Whether SQL determines an answer is asked of PostgreSQL: the statement is run again with the rows of its tables and
 subqueries in other orders, with other plans, and with the ties of its ORDER BY broken both ways.
@@ -37,6 +38,8 @@ WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something who
 TOO_SLOW = "not comparable: PostgreSQL timed out"
 TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile; the answer is known to be right"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
+IN_TRANSACTION = "not comparable: PostgreSQL does nothing CONCURRENTLY in the transaction that each statement gets here"
+HINT = "not comparable: PostgreSQL enforces a key that is a hint here"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
 ONLY_GREENPLUM = "not comparable: Greenplum's own clause or function, which PostgreSQL lacks; NO ROW was compared"
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
@@ -49,6 +52,7 @@ INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid
 EXCUSES = [
     ("not comparable: reads the clock or random numbers", CLOCK),
     ("not comparable: reads the server's sizes, statistics, locks, settings or version", INSTALLATION),
+    ("not comparable: a function returns the text of a plan", r"'explain\b|\bexplain\s*\("),
 ]
 CATALOG = re.compile(r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|reg(?:class|namespace))", re.IGNORECASE)
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
@@ -92,6 +96,8 @@ class Pair:
         self.refused_names = set()
         # Each cursor's FETCH and MOVE statements so far.
         self.fetches = {}
+        # Each sequence's `setval` as of before the statement.
+        self.sequences = []
         system_relations = "SELECT relname FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace"
         our_relations, their_relations = ({name.decode() for (name,) in each.require(system_relations).rows} for each in (ours, theirs))
         self.relations_only_ours = our_relations - their_relations
@@ -106,12 +112,16 @@ class Pair:
         begin, keep, undo = brackets(self.ours)
         self.on_both(begin)
         self.theirs.require("SAVEPOINT unchanged")
+        self.sequences = state_of_sequences(self.theirs)
         outcome = self.compare(our_sql, sql, statement.data)
         is_kept = outcome.verdict in (SAME, QUOTIENT, FLOAT_SUM)
         try:
             self.on_both(keep if is_kept else undo)
         except ConnectionError as error:
             raise ConnectionError(f"{outcome.detail} {error}") from None
+        if not is_kept:
+            for client in self.ours, self.theirs:
+                self.put_back_sequences(client)
         name = portable.defined_name(sql)
         if name and is_kept:
             self.definitions[name] = sql
@@ -125,6 +135,14 @@ class Pair:
         if not is_kept and outcome.verdict not in (UNDETERMINED, ONLY_COUNT, NOT_EVEN_COUNT):
             self.forget_untransactional(sql, name in self.refused_names)
         return outcome
+
+    def put_back_sequences(self, client):
+        if not self.sequences:
+            return
+        begin, keep, undo = brackets(client)
+        for sql in self.sequences:
+            client.require(begin)
+            client.require(undo if client.ask(sql).error else keep)
 
     def forget_untransactional(self, sql, is_new):
         """A rollback undoes neither a PREPARE nor a FETCH, so one that went wrong ends its statement or cursor."""
@@ -229,6 +247,12 @@ class Pair:
             return bool(re.search(rf"\b(?:{SYSTEM_COLUMNS})\b", ours.message))
         return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|information_schema", ours.message)))
 
+    def is_hint(self, theirs):
+        """Whether the key that PostgreSQL names is one that Ledgerline says it does not enforce."""
+        key = re.search(r'(?:constraint|index) "(\w+)"', theirs.message)
+        hints = "SELECT constraint_name FROM information_schema.table_constraints WHERE enforced = 'NO'"
+        return bool(key) and (key[1].encode(),) in self.ours.require(hints).rows
+
     def judge(self, sql, ours, theirs):
         detail = f"Ledgerline: {ours}\nPostgreSQL: {theirs}"
         if theirs.error == "57014":
@@ -246,8 +270,12 @@ class Pair:
             return Outcome(ONLY_OURS, detail)
         if not ours.error and is_greenplums_own(sql, theirs):
             return Outcome(ONLY_GREENPLUM, detail)
+        if theirs.error == "25001" and "concurrently" in words(sql):
+            return Outcome(IN_TRANSACTION, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
+        if not ours.error and (theirs.error == "23503" or theirs.error == "23505" and self.is_hint(theirs)):
+            return Outcome(HINT, detail)
         if self.is_lacking(ours):
             return Outcome(LACKING, detail)
         if ours.error or theirs.error:
@@ -343,8 +371,19 @@ class Pair:
                     theirs.require("ROLLBACK TO shuffled")
             for plan in forbidden:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
+            self.put_back_sequences(theirs)
             yield direction
             theirs.require("ROLLBACK TO unchanged")
+
+
+def state_of_sequences(client):
+    states = []
+    mine = "relkind = 'S' AND relowner <> 10 AND NOT pg_is_other_temp_schema(relnamespace)"
+    for (name,) in client.require(f"SELECT oid::regclass FROM pg_catalog.pg_class WHERE {mine}").rows:
+        name = name.decode()
+        call = f"format('SELECT setval(%L, %s, %L)', $name${name}$name$, last_value, is_called)"
+        states.append(client.require(f"SELECT pg_catalog.{call} FROM {name}").rows[0][0].decode())
+    return states
 
 
 def is_greenplums_own(sql, theirs):

@@ -8,19 +8,21 @@ from .psql import outline
 FLAGS = re.IGNORECASE | re.DOTALL
 NAME = r'(?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))*'
 LIST = r"\((?:[^()]|\([^()]*\))*\)"
-CREATE = r"create\s+(?:or\s+replace\s+)?(?:(?:global|local|temp|temporary|unlogged|recursive)\s+)*"
+CREATE = r"create\s+(?:or\s+replace\s+)?(?:(?:global|local|temp|temporary|unlogged|recursive|unique|materialized)\s+)*"
+KINDS = "table|view|schema|sequence|index|function|procedure"
 TRANSACTION_CONTROL = r"begin|start|commit|end|rollback|abort|savepoint|release|set\s+transaction"
 
-# Nothing else is sent to either server. That leaves out functions, DO, extensions, LOAD, ALTER SYSTEM and roles.
+# Nothing else is sent to either server. That leaves out triggers, types, extensions, LOAD, ALTER SYSTEM and roles.
 RUN = re.compile(
     rf"""\(|(?:select|with|values|table|insert|update|delete|merge|truncate|copy|analyze|vacuum|set|reset|show|discard|lock
-        |prepare(?!\s+transaction)|execute|deallocate|declare|fetch|move|close|{TRANSACTION_CONTROL}
-        |(?:{CREATE}|drop\s+|alter\s+|comment\s+on\s+)(?:table|view|schema|column))\b""",
+        |prepare(?!\s+transaction)|execute|deallocate|declare|fetch|move|close|do|call|refresh|{TRANSACTION_CONTROL}
+        |(?:{CREATE}|(?:drop|alter|comment\s+on)\s+(?:materialized\s+)?)(?:{KINDS}|column|routine))\b""",
     FLAGS | re.VERBOSE,
 )
 NOT_RUN = [
     ("plans", r"^explain\b"),
     ("files, programs and other servers", r"^copy\b.*\b(?:from|to)\s+(?:program\b|e?'|:)|\b(?:dblink|lo_|pg_read_|pg_ls_)"),
+    ("functions in other languages than SQL and PL/pgSQL", r"^(?:create|do)\b.*\blanguage\s+(?!['\"]?(?:sql|plpgsql)\b)"),
     ("sleeping, and stopping other sessions", r"\bpg_(?:sleep|terminate_backend|cancel_backend)"),
     ("roles", r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
     ("planner settings and timeouts", r"^(?:(?:re)?set|show)\s+(?:session\s+|local\s+)?(?:enable_|optimizer|gp_|jit|\w*(?:_mem|_cost|_timeout|parallel))"),
@@ -30,21 +32,20 @@ NOT_RUN = [
 ]
 DISTRIBUTION = re.compile(r"\bdistributed\s+(?:by\s*\(~*\)|randomly|replicated)")
 # These are matched against the statement's outline, so only at its top level.
-STORAGE = re.compile(r"\bwith\s*\(~*\)|\bwithout\s+oids|\busing\s+\w+|\btablespace\s+\w+|\bpartition\s+by\b.*?(?=\bdistributed\b|$)")
+STORAGE = re.compile(r"(?<!values\s)\bwith\s*\(~*\)|\bwithout\s+oids|\busing\s+\w+|\btablespace\s+\w+")
+# Greenplum's spelling lists the partitions too. PostgreSQL gets a plain table for it.
+GREENPLUMS_PARTITIONS = re.compile(r"\bpartition\s+by\s+\w+\s*\(~*\)\s*(?:\(|,?\s*subpartition\b|partitions\b).*?(?=\bdistributed\b|$)")
 BARE_RANDOM = re.compile(r"(?:\bselect|,)\s*random\s*\(~*\)(?=\s*(?:,|$))")
-DEFERRAL = r"(?:\s+(?:not\s+)?deferrable|\s+initially\s+\w+)*"
-ACTIONS = r"(?:\s+match\s+\w+|\s+on\s+(?:delete|update)\s+(?:set\s+|no\s+)?\w+)*"
-KEY = rf"(?:constraint\s+\w+\s+)?(?:primary\s+key|unique|foreign\s+key\s*{LIST}\s*references\s+{NAME}|references\s+{NAME})"
-KEYS = re.compile(rf"(?:,\s*|\s){KEY}\b(?:\s*{LIST})?{ACTIONS}{DEFERRAL}|(?:,\s*(?:default\s+)?column\s+(?:\w+\s+)?|\s)encoding\s*{LIST}", FLAGS)
+ENCODINGS = re.compile(rf"(?:,\s*(?:default\s+)?column\s+(?:\w+\s+)?|\s)encoding\s*{LIST}", FLAGS)
 WRITE = re.compile(
     rf"(?:insert\s+into|update|delete\s+from|copy(?=.*\sfrom\s+stdin)|{CREATE}table(?:\s+if\s+not\s+exists)?)\s+(?:only\s+)?({NAME})", FLAGS
 )
-DEFINITION = re.compile(rf"(?:{CREATE}(?:table|view|schema)(?:\s+if\s+not\s+exists)?|prepare|declare)\s+(?:\w+\.)?(\w+)", FLAGS)
+DEFINITION = re.compile(rf"(?:{CREATE}(?:{KINDS})(?:\s+if\s+not\s+exists)?|prepare|declare)\s+(?:\w+\.)?(\w+)", FLAGS)
 
 
 def reason_not_to_run(sql):
     reason = next((reason for reason, pattern in NOT_RUN if re.search(pattern, sql, FLAGS)), None)
-    return reason or (None if RUN.match(sql) else "kinds of object that Ledgerline lacks, indexes and roles")
+    return reason or (None if RUN.match(sql) else "kinds of object that Ledgerline lacks, and roles")
 
 
 def controls_transaction(sql):
@@ -62,7 +63,7 @@ def defined_name(sql):
 
 
 def rewrite(sql):
-    """Returns the statement for Ledgerline and for PostgreSQL. They differ only in the DISTRIBUTED clause."""
+    """Returns the statement for Ledgerline and for PostgreSQL. They differ only in Greenplum's DISTRIBUTED and PARTITION BY."""
     if written_table(sql):
         sql = without_random(sql)
     if re.match(r"(?i)alter\s+table\b", sql):
@@ -71,10 +72,8 @@ def rewrite(sql):
         return sql, sql
     query = re.search(r"\bas\b", outline(sql))
     split = query.start() if query else len(sql)
-    head = KEYS.sub("", remove(STORAGE, sql[:split]))
-    head = re.sub(r"(?i)(?<=\w\s)(\s*)(big|small)?serial\b", r"\1\2int", head)
-    sql = head + sql[split:]
-    return sql, remove(DISTRIBUTION, sql)
+    sql = ENCODINGS.sub("", remove(STORAGE, sql[:split])) + sql[split:]
+    return sql, remove(DISTRIBUTION, remove(GREENPLUMS_PARTITIONS, sql))
 
 
 def without_random(sql):

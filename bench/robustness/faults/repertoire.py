@@ -210,6 +210,7 @@ class Fault:
     def bad_disk(self, whose, trouble):
         host = self.hit_host(self.host(whose))
         self.line["fills_a_disk"] = trouble == "full"
+        self.line["fails_a_disk"] = trouble == "failing"
         injection = "error=EIO" if trouble == "failing" else "delay_enter=20s"
         with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
             time.sleep(2)

@@ -62,6 +62,7 @@ DOCTORS = [
     ("an imported snapshot is the exported one", lambda record: having(record, "imported_rows").update(imported_rows=record[-1]["rows"])),
     ("a key is refused only if another writer has committed it", refuse_a_free_key),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "23505")),
+    ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "58030")),
     ("readers and idle sessions notice nothing unless their coordinator is hit", lambda record: fail(record[0], "40001")),
     ("no statement hangs on a coordinator that is well", lambda record: record[0].update(gave_up=True)),
     ("service resumes in time", list.pop),

@@ -1,6 +1,7 @@
 """Holds a record of `clients` against the promises. As in `promises/check.py`, a set of transactions is a number, and faults are listed alike."""
 
 import itertools
+import re
 from collections import Counter
 
 from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, code_of, is_acknowledged
@@ -26,6 +27,7 @@ PROMISES = {
     "turns taken twice": "two holders of an advisory lock never both commit",
 }
 NO_SUCH_SNAPSHOT = {"22023", "42704"}
+IO_ERROR = "58030"
 
 
 def bits(steps):
@@ -97,9 +99,20 @@ def check_answers(record, writes, committed, verdict):
                 verdict.breach("a key is refused only if another writer has committed it", line, str(line["keys"]))
 
 
+def is_exporting(line):
+    return line.get("kind") == "export_and_load" and bool(re.match(r"COPY \(|INSERT INTO \w+_writable ", line["at"]))
+
+
+def may_close_a_cycle(line, other):
+    """Loads never wait for each other, so a cycle takes another client, and a change of partitions on one side."""
+    is_beside = other["client"] != line["client"] and other["began"] <= line["ended"] and line["began"] <= other["ended"]
+    return is_beside and "rearrange_partitions" in (line["kind"], other["kind"])
+
+
 def check_failures(record, faults, verdict):
     """Takes out the errors that these features may give, and holds the rest to the contract."""
     exporters = {line["exported"]: line for line in record if "exported" in line}
+    partition_writers = [line for line in record if work.DEADLOCK in line.get("may_get", [])]
 
     def faults_during(line):
         return [it for it in faults if it["at"] <= line["ended"] and line["began"] <= it.get("healthy", it["until"] + AFTERMATH)]
@@ -110,6 +123,11 @@ def check_failures(record, faults, verdict):
         if line["op"] == "import" and code_of(line) in NO_SUCH_SNAPSHOT:
             exporter = exporters[line["snapshot"]]
             return "error" in exporter or any(exporter["via"] in it["drops"] or line["via"] in it["drops"] for it in faults_during(line))
+        if code_of(line) == IO_ERROR:
+            # The load folder has no mirror to turn to, so the truth is all that an export can tell.
+            return is_exporting(line) and any(it.get("fails_a_disk") and it["at"] <= line["ended"] and line["began"] <= it["until"] for it in faults)
+        if code_of(line) == work.DEADLOCK:
+            return line in partition_writers and any(may_close_a_cycle(line, other) for other in partition_writers)
         return code_of(line) in line.get("may_get", [])
 
     check_errors([line for line in record if "error" in line and not is_excused(line)], faults, verdict)

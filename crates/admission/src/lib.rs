@@ -339,6 +339,23 @@ mod tests {
     }
 
     #[test]
+    fn a_stream_of_cheaper_queries_holds_a_large_one_up_only_until_those_that_ran_before_it_end() {
+        for (large, cheap) in [(40, 1), (60, 10), (70, 10), (75, 20)] {
+            let mut queue = queue_of(&[(demand(cheap, 50), "cheap"); PLACES]);
+            let now = Instant::now();
+            started(&mut queue, now);
+            queue.join(demand(large, 60_000), "large");
+            let mut has_started = || {
+                queue.join(demand(cheap, 50), "cheap");
+                let oldest = *queue.running.keys().next().unwrap();
+                queue.leave(oldest);
+                started(&mut queue, now).contains(&"large")
+            };
+            assert!((0..2 * PLACES).any(|_| has_started()), "one of {large} behind those of {cheap}");
+        }
+    }
+
+    #[test]
     fn a_cheap_query_passes_the_oldest_only_if_both_then_fit() {
         for (minimum, expected) in [(25, &["cheap", "oldest"][..]), (26, &["oldest"])] {
             let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(minimum, 30), "cheap")]);

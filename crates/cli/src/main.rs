@@ -9,6 +9,7 @@ mod format;
 mod host;
 mod layout_file;
 mod leader;
+mod log_writer;
 mod maintenance;
 mod secrets;
 mod server;
@@ -115,7 +116,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run(Arguments::parse().command) else { return ExitCode::SUCCESS };
+    let outcome = run(Arguments::parse().command);
+    log_writer::finish();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     match error.downcast_ref::<SqlError>() {
         Some(cause) => {
             let context: String = error.chain().rev().skip(1).rev().map(|context| format!("{context}: ")).collect();

@@ -2,7 +2,6 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,11 +17,10 @@ use model::{CoordinatorId, HostId, SegmentId, Slot};
 use nix::sys::signal::Signal;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
-use tracing_subscriber::EnvFilter;
 use trust::Secrets;
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
-use crate::layout_file;
+use crate::{layout_file, log_writer};
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
@@ -60,16 +58,9 @@ impl Parent {
             bail!("{} is not a host's folder", self.dir.display());
         };
         folder.occupy(process)?;
-        log_to(folder.open_log(process)?);
+        log_writer::log_to(folder.open_log(process)?)?;
         Ok((Arc::new(config), Secrets::read(&secrets.member_file())?, host, folder))
     }
-}
-
-/// One JSON object a line. `RUST_LOG` says how much.
-pub fn log_to(file: File) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-    subscriber.json().flatten_event(true).with_writer(Arc::new(file)).init();
 }
 
 /// Starts from `config`, and follows whatever the host process learns.

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use model::call::Call;
-use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
+use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, MemberHosts, Outage,
@@ -41,6 +41,7 @@ pub struct HeartbeatDriver {
     /// The hosts that reads should avoid, as of the last decision.
     pub suspects: watch::Sender<BTreeSet<HostId>>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
+    unlinked: Mutex<Vec<CoordinatorId>>,
 }
 
 /// The state of the calls to one copy.
@@ -61,6 +62,7 @@ impl HeartbeatDriver {
             balancer: Mutex::default(),
             suspects: watch::Sender::default(),
             contacts: Mutex::default(),
+            unlinked: Mutex::default(),
         }
     }
 
@@ -205,7 +207,15 @@ impl Leader {
         // both as open and in the chain. In the other order it would appear in neither, and be discarded.
         let open = self.open.note(self.term());
         let applied = self.applied();
-        self.heartbeats.detector.lock().heartbeat(&applied.state, segment, place, open)
+        let unlinked = self.heartbeats.unlinked.lock().clone();
+        Heartbeat { unlinked, ..self.heartbeats.detector.lock().heartbeat(&applied.state, segment, place, open) }
+    }
+
+    /// From now on, the heartbeats tell the copies whether to end this coordinator's jobs.
+    pub fn note_link(&self, coordinator: CoordinatorId, is_linked: bool) {
+        let mut unlinked = self.heartbeats.unlinked.lock();
+        unlinked.retain(|other| *other != coordinator);
+        unlinked.extend((!is_linked).then_some(coordinator));
     }
 
     async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {

@@ -4,6 +4,9 @@
 //! standby that lacks either *forwards* its new clients to the leader, as it also does while its host is degraded. If
 //! that lasts, it ends the sessions that it has, whose statements could only wait.
 //!
+//! A coordinator that has long had no leader at all ends its sessions too. It may be the one that is cut off, and a client
+//! tries another only when its connection breaks.
+//!
 //! Nothing here bears on an answer.
 
 use std::collections::BTreeMap;
@@ -29,11 +32,15 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS_TO_FORWARD: u32 = 3;
 /// After so many, the sessions are ended. The leader gives up on a host that is really down well before that.
 const CHECKS_TO_END_SESSIONS: u32 = 10;
+/// Longer than the slowest election on a starved cluster, and well within the minute in which service must resume.
+const CHECKS_WITHOUT_A_LEADER: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct Fitness {
     verdict: watch::Sender<Verdict>,
     leaders_commit: AtomicU64,
+    /// Checks are counted, and not time, so that a process that has been paused gives the leader a chance.
+    checks_without_a_leader: AtomicU64,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -59,7 +66,26 @@ impl Fitness {
         matches!(*self.verdict.borrow(), Verdict::Lost(_))
     }
 
+    /// Returns the reason, once the sessions are to be ended.
     pub async fn lost(&self) -> String {
+        tokio::select! {
+            reason = self.judged_lost() => reason,
+            () = self.long_without_a_leader() => "it cannot reach a leading coordinator".to_owned(),
+        }
+    }
+
+    /// A leader that has a majority has answered.
+    pub fn note_leader(&self) {
+        self.checks_without_a_leader.store(0, Relaxed);
+    }
+
+    async fn long_without_a_leader(&self) {
+        while self.checks_without_a_leader.fetch_add(1, Relaxed) < CHECKS_WITHOUT_A_LEADER {
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    async fn judged_lost(&self) -> String {
         let mut verdict = self.verdict.subscribe();
         loop {
             if let Verdict::Lost(reason) = &*verdict.borrow_and_update() {

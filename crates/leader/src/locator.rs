@@ -88,7 +88,7 @@ impl Locator {
         }
     }
 
-    /// Returns the reason, when this coordinator has long been unable to serve its sessions though the leader could.
+    /// Returns the reason, when this coordinator has long been unable to serve its sessions, though another might.
     pub async fn found_unfit(&self) -> String {
         self.fitness.lost().await
     }
@@ -202,6 +202,7 @@ impl Locator {
             self.leases.set_own_table(server.and_then(|server| server.table(opened.link).ok()));
             let link = Arc::new(Link::new(leader, transport, opened));
             let _ends_the_link = link.ended.clone().drop_guard();
+            self.note_leader();
             self.link.send_replace(Some(link.clone()));
             tokio::select! {
                 () = self.keep_renewing(&link, log) => tracing::info!("the link to coordinator {leader} has ended"),
@@ -234,12 +235,20 @@ impl Locator {
                     link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
                     self.leases.ends_confirmed.send_replace(transactions_ended);
                     self.fitness.note_leaders_commit(commit);
+                    self.note_leader();
                     let _due = timeout(RENEW_EVERY, self.leases.released.notified()).await;
                 }
                 Err(CallError::Refused(_)) => return,
                 Err(_) if self.has_waited_enough(answered_at) => return,
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
+        }
+    }
+
+    /// A leader without a majority still answers its own link.
+    fn note_leader(&self) {
+        if !matches!(self.coordinator.leadership(), Leadership::Unknown) {
+            self.fitness.note_leader();
         }
     }
 

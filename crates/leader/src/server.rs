@@ -1,7 +1,7 @@
 //! The leader's side of the links, for one term.
 //!
 //! Invariant: a coordinator has at most one [`LeaseTable`], and one that goes silent loses it within seconds, so that
-//! its locks and its places in admission hold nobody up.
+//! its locks, its places in admission and its jobs on the segments hold nobody up.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -88,6 +88,7 @@ impl Server {
         let peer = coordinators.get_mut(&id).ok_or_else(link_lost)?;
         let table = Arc::new(LeaseTable::new(id, sessions));
         peer.table.replace(table.clone()).inspect(|earlier| earlier.end());
+        self.leader.note_link(id, true);
         let unused = peer.queries_numbered.map_or(0, |count| count.saturating_add(UNREPORTED_QUERIES));
         peer.queries_numbered = Some(unused);
         self.news.lock().take();
@@ -141,6 +142,7 @@ impl Server {
             if let Some(peer) = self.coordinators.lock().get_mut(&standby) {
                 peer.table.take_if(|current| current.link == table.link);
                 peer.absent_since = Instant::now();
+                self.leader.note_link(standby, peer.table.is_some());
             }
         }
     }

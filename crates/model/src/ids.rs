@@ -122,6 +122,11 @@ impl QueryId {
     pub fn number(self) -> u64 {
         self.term.0 * 10_000_000_000 + self.sequence
     }
+
+    /// The coordinator that runs it. They take the sequence numbers in turn.
+    pub fn coordinator(self) -> CoordinatorId {
+        CoordinatorId((self.sequence % crate::config::COORDINATORS as u64) as u8)
+    }
 }
 
 /// Where a part of a plan runs.

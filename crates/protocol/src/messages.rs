@@ -6,7 +6,7 @@ use std::time::Duration;
 use model::call::{Call, Lane};
 use model::catalog::Table;
 use model::version::FormatVersion;
-use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
+use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
 use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
@@ -36,11 +36,13 @@ pub struct Heartbeat {
     pub live_storages: Option<LiveStorages>,
     /// The cluster version.
     pub version: FormatVersion,
-    /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This alone
+    /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This
     /// is advice and not a fact, and the next heartbeat replaces it.
     pub defers_backfill: bool,
     /// Sent only to a copy whose last report was of another layout.
     pub probes: Option<ProbePlan>,
+    /// The coordinators that have no link to the leader, and whose jobs are to end. The next heartbeat replaces this too.
+    pub unlinked: Vec<CoordinatorId>,
 }
 
 impl Heartbeat {

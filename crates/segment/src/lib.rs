@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
 //! | `statements` | runs jobs, and describes tables |
+//! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, hollow and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
@@ -24,6 +25,7 @@ mod load;
 mod mirroring;
 #[cfg(feature = "next-format")]
 mod next_format;
+mod orphans;
 mod peers;
 mod probes;
 mod server;

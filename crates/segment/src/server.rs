@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
 use crate::mirroring::Stalls;
+use crate::orphans::Orphans;
 use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::traffic::Traffic;
@@ -31,6 +32,7 @@ pub struct Server {
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
+    pub orphans: Orphans,
     pub probes: Probes,
     pub unreached: UnreachedHosts,
     pub traffic: Traffic,
@@ -76,6 +78,7 @@ impl Server {
             replica,
             peers,
             fetcher,
+            orphans: Orphans::default(),
             probes,
             unreached: UnreachedHosts::default(),
             traffic,
@@ -124,6 +127,7 @@ impl Server {
         if replica.is_ahead_of_its_leader() {
             return Err(SqlError::interrupted(format!("segment {} follows a later leader or epoch", self.segment)));
         }
+        self.orphans.follow(heartbeat);
         let epoch = replica.membership().epoch;
         let files = self.store.census();
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);

@@ -33,8 +33,14 @@ pub async fn run_job(
     call: RunJob,
 ) -> Result<Vec<(Site, JobReport)>> {
     let (RunJob { job, stamp, onward }, network) = (call, server.peers.network());
+    let abandoned = server.orphans.abandoned(job.query.coordinator(), stamp.term);
     let own = run_share(&server, &executor, broker, job.clone(), stamp);
-    let (mut reports, own) = futures::future::try_join(job.calls_for(onward)?.send(network).try_concat(), own).await?;
+    let work = futures::future::try_join(job.calls_for(onward)?.send(network).try_concat(), own);
+    let (mut reports, own) = tokio::select! {
+        biased;
+        outcome = work => outcome?,
+        error = abandoned => return Err(error),
+    };
     reports.push((Site::Segment(server.segment), own));
     Ok(reports)
 }

@@ -32,7 +32,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::child::Child;
 use self::discovery::Discovery;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
-use crate::{folder_version, layout_file, leader, secrets, server};
+use crate::{folder_version, layout_file, leader, log_writer, secrets};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
@@ -103,7 +103,7 @@ pub async fn run(options: Options) -> Result<()> {
     secrets.write(&secrets_in(&folder.0).member_file()).context("cannot keep a copy of the secrets")?;
     write_config(&folder.0, &file)?;
     layout.iter().try_for_each(|layout| layout_file::write(&folder.0, layout)).context("cannot record the layout")?;
-    server::log_to(folder.open_log(Process::Host)?);
+    log_writer::log_to(folder.open_log(Process::Host)?)?;
     tracing::info!("host {name} of cluster {} is starting", config.cluster_id);
 
     let network = Network::new(secrets.credentials(&config)?);

@@ -74,6 +74,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         version: FormatVersion::FIRST,
         defers_backfill: false,
         probes: None,
+        unlinked: Vec::new(),
     }
 }
 

@@ -411,6 +411,8 @@ impl Round {
             _ if !is_caused_by_data(code) => true,
             // Only a MERGE that also deletes could make room for a key after PostgreSQL has refused it.
             _ if code == "23505" && got.is_none() && !sql.contains("THEN DELETE") => true,
+            // Every row that a write stores is checked, in whatever order they come.
+            _ if matches!(code, "23502" | "23514") && got.is_none() => true,
             Purpose::Answer => false,
             Purpose::Trap { premise: None } => true,
             Purpose::Trap { premise: Some(premise) } => {

@@ -254,6 +254,7 @@ impl ClusterState {
             version: self.version,
             defers_backfill: false,
             probes: None,
+            unlinked: Vec::new(),
         }
     }
 
