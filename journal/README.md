@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what was chosen, and what went wrong.
 A figure is what was measured at the time, on the machine that the entry names. [speed.md](speed.md) has the latest.
+Each bug that has been mended or tried has a file too, `bug-NAME.md`, named after its reproduction in `crates/cli/tests/bugs`.
 
 | Area | Entries |
 | --- | --- |
