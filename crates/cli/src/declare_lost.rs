@@ -1,24 +1,29 @@
-//! The one decision left to an operator: that a coordinator is gone for good.
+//! The one decision left to an operator: that a host is gone for good.
 //!
 //! A restarted coordinator waits for both of its peers, since either may be the only other holder of a commit. This
 //! command tells it to make do with one. That is safe unless its own disk has gone back in time as well.
+//!
+//! Coordinators that have all restarted also wait for every host to vouch for their log, and this command excuses one.
+//! That is safe unless the other hosts were restored from a backup.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::DeclareLost;
+use coordinator::{DeclareLost, ExcuseHost};
 use model::CoordinatorId;
 
 use crate::folder::ClusterFolder;
+use crate::leader;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_PATIENCE: Duration = Duration::from_secs(20);
 
 pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
     let config = &cluster.config;
     let lost = match config.coordinators_on(config.host_named(name)?).collect::<Vec<_>>()[..] {
-        [] => bail!("{name} runs no coordinator, so nothing waits for it"),
+        [] => return excuse_witness(&cluster, name).await,
         [lost] => lost,
         _ => bail!("{name} runs a majority of the coordinators, and the cluster cannot go on without it"),
     };
@@ -36,5 +41,15 @@ pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
         tell(peer).await.with_context(unreachable)?.map_err(model::SqlError::from).with_context(unreachable)?;
     }
     println!("The coordinators no longer wait for {name}. A machine started under that name will take its place.");
+    Ok(())
+}
+
+async fn excuse_witness(cluster: &ClusterFolder, name: &str) -> Result<()> {
+    let config = &cluster.config;
+    let request = ExcuseHost { config_digest: config.digest(), host: config.host_named(name)? };
+    if !leader::request(&cluster.network()?, config, &request, LEADER_PATIENCE).await? {
+        bail!("{name} runs no coordinator, and nothing waits for it");
+    }
+    println!("The leader no longer waits for {name}. A machine started under that name will take its place.");
     Ok(())
 }

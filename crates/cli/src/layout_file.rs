@@ -2,6 +2,9 @@
 //!
 //! Only the host process writes it. Its children and the commands read it, so they find added hosts and moved
 //! coordinators even when there is no leader. A damaged file counts as absent, since the host can learn it again.
+//!
+//! A layout that came from another host is *unconfirmed* until a leader has it too. That host may have been missed by a
+//! restore, so that its layout is of a history which is about to be given up. A host forgets such a layout when it starts.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -16,6 +19,8 @@ use protocol::VersionedLayout;
 use xxhash_rust::xxh3::xxh3_64;
 
 const LAYOUT_FILE: &str = "layout";
+/// While the layout is unconfirmed, this has the bytes of the one before it. It is empty if there was none.
+const CONFIRMED_FILE: &str = "layout.confirmed";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub fn read(dir: &Path) -> Option<VersionedLayout> {
@@ -31,12 +36,36 @@ pub fn read(dir: &Path) -> Option<VersionedLayout> {
 pub fn write(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
     crate::folder_version::pin(dir, FormatVersion::V2).map_err(io::Error::other)?;
     let record = codec::to_bytes(layout)?;
+    replace(dir, LAYOUT_FILE, &[&xxh3_64(&record).to_le_bytes()[..], &record].concat())
+}
+
+pub fn write_unconfirmed(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
+    if !dir.join(CONFIRMED_FILE).try_exists()? {
+        replace(dir, CONFIRMED_FILE, &fs::read(dir.join(LAYOUT_FILE)).unwrap_or_default())?;
+    }
+    write(dir, layout)
+}
+
+/// Notes that a leader has this layout, or a later one.
+pub fn confirm(dir: &Path) -> io::Result<()> {
+    unless_absent(fs::remove_file(dir.join(CONFIRMED_FILE)))
+}
+
+/// Goes back to the last layout that a leader had. None of the host's processes may be running.
+pub fn forget_unconfirmed(dir: &Path) -> io::Result<()> {
+    unless_absent(fs::rename(dir.join(CONFIRMED_FILE), dir.join(LAYOUT_FILE)))
+}
+
+fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn replace(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = dir.join(LAYOUT_FILE).with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(&xxh3_64(&record).to_le_bytes())?;
-    file.write_all(&record)?;
+    file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, dir.join(LAYOUT_FILE))?;
+    fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
 }
 

@@ -85,7 +85,7 @@ enum Command {
     },
     /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
     Demo(demo::Options),
-    /// Let the other coordinators restart without the one on a host that is gone for good
+    /// Let the cluster restart without a host that is gone for good
     DeclareLost {
         /// The folder given to `up`, or to `host` on any machine that is left
         #[arg(long)]

@@ -36,6 +36,8 @@ struct Client {
     /// The coordinator to which it connected.
     entry: CoordinatorId,
     busy_since: Option<Instant>,
+    /// Whether it had advisory locks when it last became idle.
+    holds_locks: bool,
     dismissal: CancellationToken,
 }
 
@@ -46,7 +48,9 @@ impl Clients {
         let mut state = self.state.lock();
         state.last_id += 1;
         let id = state.last_id;
-        state.clients.insert(id, Client { entry, busy_since: Some(Instant::now()), dismissal: dismissal.clone() });
+        let client =
+            Client { entry, busy_since: Some(Instant::now()), holds_locks: false, dismissal: dismissal.clone() };
+        state.clients.insert(id, client);
         ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
     }
 
@@ -60,6 +64,10 @@ impl Clients {
     /// When the oldest transaction that is open began.
     pub fn busy_since(&self) -> Option<Instant> {
         self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
+    }
+
+    pub fn has_lock_holder(&self) -> bool {
+        self.state.lock().clients.values().any(|client| client.holds_locks)
     }
 
     /// Pauses the clients for so long from now, whatever was asked before.
@@ -126,6 +134,11 @@ impl ClientLease {
             }
         }
         Ok(())
+    }
+
+    /// Called before [`ClientLease::become_idle`], with whether the session keeps any advisory locks.
+    pub fn note_locks(&self, holds_locks: bool) {
+        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.holds_locks = holds_locks);
     }
 
     /// Called once the client has been told that no transaction is open.

@@ -106,7 +106,7 @@ pub struct Roster {
 pub struct CopyStatus {
     pub segment: SegmentId,
     pub place: Place,
-    /// For a segment that has no primary, true of the copy that would be preferred.
+    /// For a segment that has no primary, true of the copy that would be preferred, unless that is answering.
     pub is_primary: bool,
     /// Whether it is the primary when every host is up.
     pub is_preferred: bool,
@@ -142,6 +142,15 @@ impl Roster {
         let fits = |copy: &CopyStatus| layout.has_host(copy.place.host);
         let latest = latest.filter(|roster| roster.copies.iter().all(fits));
         latest.unwrap_or_else(|| Roster::of(&ClusterState::new(layout.clone())))
+    }
+
+    /// The segments that have no primary, each with the hosts of its copies that do not answer. Only those may have
+    /// every commit.
+    pub fn awaited_copies(&self) -> impl Iterator<Item = (SegmentId, Vec<HostId>)> {
+        let segments = self.copies.chunk_by(|a, b| a.segment == b.segment);
+        segments.filter(|copies| copies.iter().all(|copy| !copy.is_member)).map(|copies| {
+            (copies[0].segment, copies.iter().filter(|copy| !copy.is_up).map(|copy| copy.place.host).collect())
+        })
     }
 
     /// Whether every segment has both members up.
@@ -225,6 +234,8 @@ impl Leader {
                 Some(member) => heartbeats.is_answering(copy.segment, member),
                 None => heartbeats.answered_last_call((copy.segment, copy.place)),
             };
+            // A copy that answers and has not been promoted lacks commits, and must not pass for a working primary.
+            copy.is_primary &= copy.is_member || !copy.is_up;
             copy.is_in_sync = copy.is_member && heartbeats.has_two_whole_copies(&applied.state, copy.segment);
         }
         roster
@@ -255,7 +266,11 @@ impl Leader {
         let peers = &self.log.peers;
         // The caller waits longer only for a leader that is itself starved.
         let limit = Patience::given(peers.punctuality.own_lateness()).stretch(STANDBY_PATIENCE);
-        let if_answering = async |peer| timeout(limit, self.log.term_of(peer)).await.ok()?.map(|_| peer);
+        let if_answering = async |peer| {
+            let (term, _) =
+                tokio::join!(timeout(limit, self.log.term_of(peer)), timeout(limit, self.share_verdict(peer)));
+            term.ok()?.map(|_| peer)
+        };
         let standbys = join_all(peers.others().map(if_answering));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
         let mut roster = self.roster();

@@ -6,7 +6,8 @@
 //! - The sessions of a standby on that host end between transactions, and new ones are refused.
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
-//!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
+//!   that runs out costs only that wait. Later ones may last longer, up to a limit, so that longer queries are outlasted too.
+//! - Advisory locks are in the leader's memory alone, so it also waits until no session of a standby holds one.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -26,6 +27,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A pause may last this long, or half as long as the handover has been due if that is longer.
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
+/// Every client waits out a pause, so none is longer than this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// The age that a standby reports for a session with advisory locks. No pause would see them released.
+const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long the leader waits for a standby. One that is silent has no clients that a drain could spare anything.
@@ -44,6 +49,7 @@ impl Call for Drain {
     type Reply = Vec<String>;
     const NAME: &'static str = "drain";
     const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
 }
 
 /// Lets a host take its roles and clients back.
@@ -56,6 +62,7 @@ impl Call for Undrain {
     type Reply = ();
     const NAME: &'static str = "undrain";
     const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
 }
 
 /// Has a standby keep its idle clients from starting a transaction, or let them again.
@@ -112,7 +119,9 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let clients = coordinator.clients.clone();
     network.handle(move |PauseClients { is_paused }| {
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
-        std::future::ready(Ok(clients.busy_since().map(|since| since.elapsed())))
+        let oldest = clients.busy_since().map(|since| since.elapsed());
+        let lock_holder = clients.has_lock_holder().then_some(AGE_OF_LOCK_HOLDER);
+        std::future::ready(Ok(oldest.max(lock_holder)))
     });
     let asked = coordinator.clone();
     network.handle(move |CountClients| {
@@ -122,22 +131,18 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
     network.handle(move |Drain { config_digest, host }| {
         let coordinator = asked.clone();
-        async move { leader_for(&coordinator, config_digest, host).await?.drain(host).await }
+        async move { leader_for(&coordinator, config_digest, host)?.drain(host).await }
     });
     let asked = coordinator.clone();
     network.handle(move |Undrain { config_digest, host }| {
         let coordinator = asked.clone();
-        async move { leader_for(&coordinator, config_digest, host).await?.decree(Command::Undrain(host)).await }
+        async move { leader_for(&coordinator, config_digest, host)?.decree(Command::Undrain(host)).await }
     });
 }
 
-async fn leader_for(coordinator: &Coordinator, config_digest: ConfigDigest, host: HostId) -> Result<Arc<Leader>> {
-    let no_such_host = || SqlError::corrupted("the cluster has no such host");
-    if config_digest != coordinator.config().digest() {
-        return Err(no_such_host());
-    }
-    let leader = coordinator.leader_here().await;
-    if leader.layout().has_host(host) { Ok(leader) } else { Err(no_such_host()) }
+fn leader_for(coordinator: &Coordinator, config_digest: ConfigDigest, host: HostId) -> Result<Arc<Leader>> {
+    let leader = coordinator.leader_for_operator(config_digest)?;
+    if leader.layout().has_host(host) { Ok(leader) } else { Err(SqlError::corrupted("the cluster has no such host")) }
 }
 
 impl Leader {
@@ -173,7 +178,8 @@ impl Leader {
             obstacles.push(format!("these segments still need it: {}", segments.join(", ")));
         }
         if self.is_on_draining_host(peers.me) {
-            obstacles.push("its coordinator leads, and needs a moment at which no transaction is open".into());
+            let need = "no transaction is open, and no session of a standby holds an advisory lock";
+            obstacles.push(format!("its coordinator leads, and needs a moment at which {need}"));
         } else if self.count_clients_of_draining_standby().await > 0 {
             obstacles.push("clients of its coordinator are still in transactions".into());
         }
@@ -216,7 +222,7 @@ impl Leader {
             sleep(LOOK_EVERY).await;
             if self.is_on_draining_host(self.log.peers.me) {
                 let waited = due_since.get_or_insert_with(Instant::now).elapsed();
-                self.try_quiet_handover(FIRST_PAUSE_LIMIT.max(waited / 2)).await;
+                self.try_quiet_handover((waited / 2).clamp(FIRST_PAUSE_LIMIT, LONGEST_PAUSE)).await;
                 continue;
             }
             due_since = None;
@@ -231,8 +237,9 @@ impl Leader {
         let Some(successor) = self.fit_standby().await else { return };
         let began = Instant::now();
         let mut pause = self.clients.pause();
-        while self.oldest_transaction(true).await.is_some() {
-            if began.elapsed() > pause_limit || !self.is_on_draining_host(self.log.peers.me) {
+        while let Some(age) = self.oldest_transaction(true).await {
+            let is_in_vain = began.elapsed() > pause_limit || age >= AGE_OF_LOCK_HOLDER;
+            if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
                 self.oldest_transaction(false).await;
                 // The transactions that were held back get their turn before the next attempt.

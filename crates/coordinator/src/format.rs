@@ -20,7 +20,7 @@ use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
-use crate::vouching::ShareContinuity;
+use crate::vouching::{ExcuseHost, ShareContinuity};
 use crate::witness_file::AskWitness;
 use crate::{Changes, HeldLocks, ReadPreference, Route};
 use model::version::FormatVersion;
@@ -90,6 +90,7 @@ model::formats! {
     struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
+    #[since(V2)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool }
     #[since(V2)] call CountClients {}
     struct Attestation { 0 => term: Term, 1 => fence: Fence }

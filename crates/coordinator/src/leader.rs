@@ -24,11 +24,11 @@ use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
 use crate::locks::LockManager;
-use crate::raft::{Applied, Attestation, ReplicatedLog, Verdict};
+use crate::raft::{Applied, Attestation, ReplicatedLog, Room, Verdict};
 use crate::routes::RoutesInUse;
 use crate::snapshot::{Pins, StandbyPins};
 use crate::transaction::OpenSet;
-use crate::vouching::{Continuity, Vouching};
+use crate::vouching::Vouching;
 
 /// The low bits of a fresh id count, and the high ones are the term.
 const ID_COUNTER_BITS: u32 = 40;
@@ -53,6 +53,7 @@ pub struct Leader {
     /// The connected clients. The coordinator owns this registry, because a session can outlast a term.
     pub(crate) clients: Arc<Clients>,
     pub(crate) open: OpenSet,
+    pub(crate) room: Arc<Room>,
     pub(crate) locks: LockManager,
     /// Lets one compaction at a time work on a table.
     pub(crate) compactions: LockManager,
@@ -79,7 +80,6 @@ impl Leader {
         term: Term,
         handovers: &Handovers,
         clients: Arc<Clients>,
-        continuity: Continuity,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
@@ -97,10 +97,11 @@ impl Leader {
         }
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
-        let vouching = Vouching::new(&log.applied.borrow().state, continuity);
+        let vouching = Vouching::new(&log.applied.borrow().state, log.continuity.clone());
         let leader = Arc::new(Leader {
             term,
             standby_pins: StandbyPins::unknown(&log),
+            room: Room::new(log.peers.config.coordinator_memory.bytes()),
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),

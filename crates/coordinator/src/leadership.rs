@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interconnect::{Credentials, Network};
-use model::config::ClusterConfig;
+use model::config::{ClusterConfig, ConfigDigest};
 use model::directory::Directory;
 use model::{CoordinatorId, SqlError, SqlState, Term};
 use tokio::sync::{SetOnce, watch};
@@ -19,8 +19,7 @@ use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
 use crate::snapshot::Pins;
-use crate::vouching::Continuity;
-use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, layout, version};
+use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, layout, version, vouching};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -65,6 +64,7 @@ impl Coordinator {
         drain::serve(&peers.network, &coordinator);
         layout::serve(&peers.network, &coordinator);
         version::serve(&peers.network, &coordinator);
+        vouching::serve(&peers.network, &coordinator);
         handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
@@ -130,7 +130,19 @@ impl Coordinator {
         !is_leader && self.log.get().is_some_and(is_draining)
     }
 
-    /// Waits until this coordinator leads.
+    /// For a request that changes something. It does not wait until this coordinator leads, which may be long after the
+    /// operator has asked for the opposite. The command asks again instead, for as long as it runs.
+    pub(crate) fn leader_for_operator(&self, config_digest: ConfigDigest) -> model::Result<Arc<Leader>> {
+        if config_digest != self.config().digest() {
+            return Err(SqlError::corrupted("the request is for a cluster of another shape"));
+        }
+        match self.leadership() {
+            Leadership::Here(leader) => Ok(leader),
+            _ => Err(SqlError::interrupted("this coordinator does not lead")),
+        }
+    }
+
+    /// Waits until this coordinator leads. It is only for questions, whose calls must be cancellable.
     pub(crate) async fn leader_here(&self) -> Arc<Leader> {
         loop {
             let changed = self.leadership_changed();
@@ -155,12 +167,12 @@ impl Coordinator {
     }
 
     async fn follow_elections(&self, log: &ReplicatedLog) -> io::Result<Infallible> {
-        let continuity = Continuity::serve(&self.peers);
+        vouching::serve_continuity(&self.peers, &log.continuity);
         let mut elected = None;
         loop {
             elected = tokio::select! {
                 next = log.next_election(elected) => next?,
-                never = self.act_on(log, &continuity, elected) => match never {},
+                never = self.act_on(log, elected) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
             self.clients.pause_for(Duration::ZERO);
@@ -168,16 +180,11 @@ impl Coordinator {
     }
 
     /// Runs until the next election drops it.
-    async fn act_on(
-        &self,
-        log: &ReplicatedLog,
-        continuity: &Continuity,
-        elected: Option<(Term, CoordinatorId)>,
-    ) -> Infallible {
+    async fn act_on(&self, log: &ReplicatedLog, elected: Option<(Term, CoordinatorId)>) -> Infallible {
         if let Some((term, winner)) = elected {
             tracing::info!("coordinator {winner} leads term {term}");
             if winner == self.peers.me {
-                self.lead(log, continuity, term).await;
+                self.lead(log, term).await;
             } else {
                 self.leadership.send_replace(Leadership::Elsewhere(winner, term));
             }
@@ -185,7 +192,7 @@ impl Coordinator {
         std::future::pending().await
     }
 
-    async fn lead(&self, log: &ReplicatedLog, continuity: &Continuity, term: Term) {
+    async fn lead(&self, log: &ReplicatedLog, term: Term) {
         if log.applied.clone().wait_for(|applied| applied.term == term).await.is_err() {
             return;
         }
@@ -198,7 +205,7 @@ impl Coordinator {
             });
         };
         let log = self.local_log().await.clone();
-        Leader::serve_term(log, term, &self.handovers, self.clients.clone(), continuity.clone(), announce).await;
+        Leader::serve_term(log, term, &self.handovers, self.clients.clone(), announce).await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

@@ -65,4 +65,5 @@ pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
+pub use vouching::ExcuseHost;
 pub use witness_file::serve_as_witness;

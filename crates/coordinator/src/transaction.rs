@@ -25,7 +25,6 @@ use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::raft::check_size;
 use crate::routes::{RECHECK_INTERVAL, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
@@ -71,6 +70,10 @@ impl Leader {
         let sequences = self.open.0.lock();
         let has_ended = !sequences.open.contains(&txn.sequence);
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
+    }
+
+    pub fn open_transactions(&self) -> OpenTransactions {
+        self.open.note(self.term())
     }
 
     /// Whether another transaction is waiting for a lock that this one holds.
@@ -168,14 +171,17 @@ impl Transaction {
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     /// Dropping the future does not stop the commit.
-    pub async fn commit(mut self, changes: Changes) -> Result<CommitNumber> {
-        check_size(self.leader.applied().state.catalog(), &changes.catalog)?;
+    pub async fn commit(mut self, mut changes: Changes) -> Result<CommitNumber> {
+        changes.storages.sort_unstable();
+        changes.storages.dedup();
+        let room = self.leader.room.reserve(&self.leader.log.applied, &changes.catalog, changes.storages.len())?;
         let id = self.id;
         let (answer, outcome) = oneshot::channel();
         let leader = self.leader.clone();
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
+            drop(room);
             leader.written_storages.lock().extend(&changes.storages);
             self.locks().modifiable().for_each(|table| _ = leader.modified_tables.send(table));
             // The client's next statement must find the locks free.

@@ -36,6 +36,7 @@ impl Call for RaiseVersion {
     type Reply = FormatVersion;
     const NAME: &'static str = "raise_version";
     const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
 }
 
 /// Asked of a host process.
@@ -78,12 +79,7 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
     network.handle(move |RaiseVersion { config_digest, to }| {
         let coordinator = asked.clone();
-        async move {
-            if config_digest != coordinator.config().digest() {
-                return Err(SqlError::corrupted("the request is for a cluster of another shape"));
-            }
-            coordinator.leader_here().await.raise_version(to).await
-        }
+        async move { coordinator.leader_for_operator(config_digest)?.raise_version(to).await }
     });
 }
 

@@ -10,11 +10,11 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
 use model::version::FormatVersion;
@@ -22,20 +22,39 @@ use model::{CommitNumber, CoordinatorId, HostId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::raft::{Fence, Fenced, Peers};
+use crate::raft::{Continuity, Fence, Fenced, Peers};
 use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
-use crate::{Changes, Leader};
+use crate::{Changes, Coordinator, Leader};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a process that refuses connections, as one does that is about to start.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Whether this process has been taking part in Raft since a moment at which the log was vouched for.
-#[derive(Clone, Default)]
-pub(crate) struct Continuity(Arc<AtomicBool>);
+/// An operator's word that a host is gone, and holds no commit that the others lack. It counts only for the leader that
+/// is asked, and is not stored: in a backup it would excuse a host that has since returned.
+pub struct ExcuseHost {
+    pub config_digest: ConfigDigest,
+    pub host: HostId,
+}
+
+impl Call for ExcuseHost {
+    /// Whether the leader was waiting for that host.
+    type Reply = bool;
+    const NAME: &'static str = "excuse_host";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
+    network.handle(move |ExcuseHost { config_digest, host }| {
+        let coordinator = asked.clone();
+        async move { coordinator.leader_for_operator(config_digest)?.excuse(host).await }
+    });
+}
 
 /// Asks a standby for its [`Continuity`], after setting it if the leader has a verdict on the log.
 pub(crate) struct ShareContinuity {
@@ -58,27 +77,18 @@ impl Fenced for ShareContinuity {
     }
 }
 
-impl Continuity {
-    /// Only for a coordinator that has rejoined, since until then its log may be an old one.
-    pub fn serve(peers: &Arc<Peers>) -> Continuity {
-        let continuity = Continuity::default();
-        let shared = continuity.clone();
-        let own_digest = peers.config.digest();
-        let asked = peers.clone();
-        peers.network.handle(move |ShareContinuity { config_digest, is_log_current, fence }| {
-            std::future::ready(if config_digest == own_digest {
-                asked.check_fence(fence).map(|()| shared.update(is_log_current))
-            } else {
-                Err(SqlError::corrupted("the request is for a cluster of another shape"))
-            })
-        });
-        continuity
-    }
-
-    fn update(&self, is_log_current: Option<bool>) -> bool {
-        is_log_current.inspect(|verdict| self.0.store(*verdict, Ordering::Relaxed));
-        self.0.load(Ordering::Relaxed)
-    }
+/// Only for a coordinator that has rejoined, since until then its log may be an old one.
+pub(crate) fn serve_continuity(peers: &Arc<Peers>, continuity: &Continuity) {
+    let shared = continuity.clone();
+    let own_digest = peers.config.digest();
+    let asked = peers.clone();
+    peers.network.handle(move |ShareContinuity { config_digest, is_log_current, fence }| {
+        std::future::ready(if config_digest == own_digest {
+            asked.check_fence(fence).map(|()| shared.update(is_log_current))
+        } else {
+            Err(SqlError::corrupted("the request is for a cluster of another shape"))
+        })
+    });
 }
 
 pub(crate) struct Vouching {
@@ -181,8 +191,23 @@ impl Leader {
         let silent = self.vouching.witnesses.borrow().silent_hosts(state);
         let names: Vec<_> = silent.iter().map(|host| state.layout().host(*host).name.as_str()).collect();
         let problem = format!("the coordinators are waiting for hosts to vouch for their log: {}", names.join(", "));
-        SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem)
-            .hint("Start those hosts. More than half of all must be up.")
+        SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(
+            "Start those hosts. If one cannot return, and the others were not restored from a backup, \
+             run `ledgerline declare-lost` for it.",
+        )
+    }
+
+    /// Returns whether it was waiting for that host.
+    async fn excuse(&self, host: HostId) -> Result<bool> {
+        self.confirm().await?;
+        let witnesses = &self.vouching.witnesses;
+        let is_silent = witnesses.borrow().silent_hosts(&self.applied().state).contains(&host);
+        let is_awaited = is_silent && !self.vouching.is_vouched_for();
+        if is_awaited {
+            tracing::warn!("an operator has declared {} lost", self.layout().host(host).name);
+            witnesses.send_modify(|witnesses| witnesses.excuse(host));
+        }
+        Ok(is_awaited)
     }
 
     /// Confirms the leadership, and fails unless the log is current. It waits for the hosts as long as for a failover.
@@ -247,11 +272,13 @@ impl Leader {
 
     /// Returns when it has raised the alarm.
     async fn reach_verdict(&self) {
-        let elected_at = Instant::now();
         while !self.vouching.is_vouched_for() && !self.has_met_unknown_commit() {
             let state = &self.applied().state;
             let lost = self.log.declared_lost().map(|lost| state.layout().coordinator_host(lost));
-            self.vouching.witnesses.send_modify(|witnesses| witnesses.review(elected_at.elapsed(), state, lost));
+            self.vouching.witnesses.send_modify(|witnesses| {
+                lost.into_iter().for_each(|host| witnesses.excuse(host));
+                witnesses.review(state);
+            });
             sleep(RECHECK_INTERVAL).await;
         }
         while !self.has_met_unknown_commit() || self.confirm().await.is_err() {
@@ -298,6 +325,16 @@ impl Leader {
         }
     }
 
+    /// Gives a standby the verdict on the log now, so that once `status` has shown it, a failover waits for no host.
+    pub(crate) async fn share_verdict(&self, standby: CoordinatorId) {
+        let peers = &self.log.peers;
+        let is_log_current = self.vouching.verdict();
+        if has_witnesses(&self.applied().state) && is_log_current.is_some() {
+            let verdict = ShareContinuity { config_digest: peers.config.digest(), is_log_current, fence: None };
+            let _or_at_the_next_regular_call = peers.call_fenced(standby, verdict, CALL_TIMEOUT).await;
+        }
+    }
+
     async fn keep_sharing_continuity(&self, standby: CoordinatorId) -> Infallible {
         let peers = &self.log.peers;
         let vouching = &self.vouching;
@@ -313,7 +350,7 @@ impl Leader {
             if is_log_current.is_some() {
                 sleep(if answer.is_ok() { HEARTBEAT } else { REDIAL_INTERVAL }).await;
             } else {
-                // The standbys are told at once. Until then a failover needs most hosts, which of two is both.
+                // The standbys are told at once. Until then a failover needs every host.
                 let _due = timeout(REDIAL_INTERVAL, vouching.vouched_for()).await;
             }
         }
@@ -322,7 +359,7 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use interconnect::{Credentials, Network};
+    use interconnect::Credentials;
     use model::config::{ClusterConfig, Generations};
     use model::directory::Directory;
 
@@ -348,7 +385,8 @@ mod tests {
             })
         };
         let standby = peers(0, &moved);
-        let continuity = Continuity::serve(&standby);
+        let continuity = Continuity::default();
+        serve_continuity(&standby, &continuity);
         standby.network.listen(&moved.coordinator_address(standby.me)).await.unwrap();
 
         for (leader, is_heeded) in [(peers(1, &founding), false), (peers(1, &moved), true)] {

@@ -1,6 +1,6 @@
 //! What one statement sees, and how it says so to a segment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -11,6 +11,9 @@ use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, 
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
+
+/// Beyond so many storages, repeats included, a transaction's lists of them are merged where they overlap.
+const MOST_LISTED_STORAGES: usize = 1 << 15;
 
 /// A transaction's uncommitted work: what a COMMIT would apply now.
 #[derive(Clone, Default)]
@@ -35,6 +38,24 @@ pub struct UnconfirmedKeys {
 }
 
 impl Work {
+    /// Notes that a statement changed so many rows in these storages. The counts only steer plans.
+    pub fn note_changed_rows(&mut self, mut storages: Storages, mut rows: u64) {
+        let listed = || self.changed_rows.keys().map(Vec::len).sum::<usize>();
+        if storages.len() > 1 && !self.changed_rows.contains_key(&storages) && listed() > MOST_LISTED_STORAGES {
+            let mut merged = BTreeSet::from_iter(storages);
+            self.changed_rows.retain(|earlier, earlier_rows| {
+                let overlaps = earlier.iter().any(|storage| merged.contains(storage));
+                if overlaps {
+                    merged.extend(earlier);
+                    rows += *earlier_rows;
+                }
+                !overlaps
+            });
+            storages = merged.into_iter().collect();
+        }
+        *self.changed_rows.entry(storages).or_default() += rows;
+    }
+
     /// Roughly the memory that a clone takes.
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.catalog) + size_of_val(&*self.memory)

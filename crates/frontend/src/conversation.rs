@@ -86,16 +86,13 @@ impl Conversation {
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         while let Some(received) = self.next_message().await? {
-            tokio::select! {
-                biased;
-                admitted = self.lease.become_busy() => admitted?,
-                error = self.session.handle().terminated() => return Err(error),
-            }
+            let admitted = self.wait_out_pause().await;
             let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
             if self.is_skipping_to_sync && received.kind != b'S' {
                 continue;
             }
-            let outcome = AssertUnwindSafe(async { self.answer(received.request?).await }).catch_unwind().await;
+            let answer = async { self.answer(admitted.and(received.request)?).await };
+            let outcome = AssertUnwindSafe(answer).catch_unwind().await;
             match outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline"))) {
                 Ok(()) => {}
                 Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => return Err(error),
@@ -116,6 +113,18 @@ impl Conversation {
             self.wire.outgoing.flush_if_full().await?;
         }
         Ok(())
+    }
+
+    /// A drain may hold a client back between two transactions.
+    async fn wait_out_pause(&mut self) -> Result<()> {
+        // The rest of an exchange that has failed begins nothing.
+        if self.is_skipping_to_sync {
+            return Ok(());
+        }
+        match self.lease.become_busy().now_or_never() {
+            Some(admitted) => admitted,
+            None => self.session.wait_interruptibly(self.lease.become_busy()).await,
+        }
     }
 
     async fn next_message(&mut self) -> Result<Option<Received>> {
@@ -321,6 +330,7 @@ impl Conversation {
         }));
         self.wire.outgoing.flush().await?;
         if self.session.status() == Status::Idle {
+            self.lease.note_locks(self.session.holds_advisory_locks());
             self.lease.become_idle();
         }
         Ok(())

@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 const LEAST_RESERVE: u64 = 32;
 /// More than any batch has rows.
 const MOST_AT_ONCE: u64 = 1 << 20;
+/// One commit removes so many counters at most, so that its record stays small.
+const MOST_TIDIED: usize = 10_000;
 const MOST_RESERVE: u64 = 1 << 24;
 /// A failover skips at most one in so many of a sequence's values, unless that is less than the least reserve.
 const RESERVES_IN_A_SEQUENCE: u128 = 1024;
@@ -43,7 +45,14 @@ pub enum CounterOperation {
 pub(crate) struct Counters {
     leader: Arc<Leader>,
     log: LocalLog,
-    counts: Mutex<HashMap<ObjectId, Arc<Generations>>>,
+    counts: Mutex<HashMap<ObjectId, Entry>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    generations: Arc<Generations>,
+    /// A sequence number that is above that of every transaction which has used it.
+    users_below: u64,
 }
 
 type Generations = tokio::sync::Mutex<HashMap<u64, Count>>;
@@ -93,7 +102,7 @@ impl Counters {
     }
 
     async fn count(&self, sequence: &SequenceRef, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
-        let counts = self.counts.lock().entry(sequence.id()).or_default().clone();
+        let counts = self.generations_of(sequence.id());
         let mut counts = counts.lock().await;
         // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.
         self.leader.latest_commit(self.log.attest()).await?;
@@ -110,7 +119,7 @@ impl Counters {
             CounterOperation::Read => {}
             CounterOperation::Set(position) => {
                 count.reserved = 0;
-                self.commit_position(sequence, position, catalog).await?;
+                self.commit_position(sequence, position).await?;
                 count.position = position;
             }
             CounterOperation::Advance(wanted) => {
@@ -118,7 +127,7 @@ impl Counters {
                     let reserved = wanted + reserve(&options, count.given + wanted);
                     let mut end = count.position;
                     options.advance(&mut end, reserved);
-                    self.commit_position(sequence, end, catalog).await?;
+                    self.commit_position(sequence, end).await?;
                     count.reserved = reserved;
                 }
                 count.reserved -= wanted;
@@ -132,18 +141,32 @@ impl Counters {
         Ok((runs, count.position))
     }
 
-    /// Forgets the counts of dropped sequences. Returns the changes that remove the counters of sequences whose creation
-    /// was rolled back in an earlier term.
-    fn tidy(&self, catalog: &Catalog) -> Vec<CatalogChange> {
+    fn generations_of(&self, sequence: ObjectId) -> Arc<Generations> {
         let mut counts = self.counts.lock();
-        counts.retain(|id, count| Arc::strong_count(count) > 1 || catalog.counters_of(*id).next().is_some());
-        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&id);
-        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
-        orphans.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+        let entry = counts.entry(sequence).or_default();
+        entry.users_below = self.leader.open_transactions().next;
+        entry.generations.clone()
     }
 
-    async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
-        let mut changes = self.tidy(catalog);
+    /// Forgets the counts of sequences that were dropped, or whose creation was rolled back. Returns the changes that
+    /// remove the counters of the latter.
+    fn tidy(&self) -> Vec<CatalogChange> {
+        let mut counts = self.counts.lock();
+        // The catalog is read second, so it has whatever a transaction that is not open has committed.
+        let open = self.leader.open_transactions();
+        let oldest_open = open.sequences.iter().copied().min().unwrap_or(open.next);
+        let catalog = self.log.read(|state| state.catalog().clone());
+        counts.retain(|id, entry| {
+            let may_exist = catalog.sequence(*id).is_some() || oldest_open < entry.users_below;
+            Arc::strong_count(&entry.generations) > 1 || (may_exist && catalog.counters_of(*id).next().is_some())
+        });
+        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&id);
+        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
+        orphans.take(MOST_TIDIED).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    }
+
+    async fn commit_position(&self, sequence: &Sequence, position: Position) -> Result<()> {
+        let mut changes = self.tidy();
         changes.push(CatalogChange::SetCounter(sequence.counter(), Some(position)));
         match self.leader.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {
             // The client's own transaction is in no doubt. At worst, some values are skipped.

@@ -3,6 +3,7 @@
 //! Invariant: all of a transaction's requests go over the link on which it began, so it never outlives its locks. Its
 //! commit is sent at most once, and is called rolled back only on a leader's word, or if it was never sent.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ pub struct Transaction {
     locks: Mutex<HeldLocks>,
     /// Yields whether every release of locks so far was answered. If one was not, it might yet free a later lock.
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
-    changed_rows: Vec<(StorageId, u64)>,
+    changed_rows: BTreeMap<StorageId, u64>,
 }
 
 impl LeaderHandle {
@@ -50,7 +51,7 @@ impl LeaderHandle {
             lease: Some(lease),
             locks: Mutex::default(),
             releases: Mutex::default(),
-            changed_rows: Vec::new(),
+            changed_rows: BTreeMap::new(),
         })
     }
 }
@@ -128,14 +129,16 @@ impl Transaction {
 
     /// If the transaction commits, every coordinator's statistics will know that so many of these storages' rows changed.
     pub fn note_changed_rows(&mut self, storages: &[StorageId], rows: u64) {
-        self.changed_rows.extend(storages.iter().map(|storage| (*storage, rows.div_ceil(storages.len() as u64))));
+        for storage in storages {
+            *self.changed_rows.entry(*storage).or_default() += rows.div_ceil(storages.len() as u64);
+        }
     }
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
-        let changed_rows = std::mem::take(&mut self.changed_rows);
+        let changed_rows = std::mem::take(&mut self.changed_rows).into_iter().collect();
         let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
         // If the request never reached the transaction, this ends it.
         self.lease = None;

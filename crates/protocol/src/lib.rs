@@ -52,5 +52,5 @@ pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timing::HEARTBEAT;
-pub use witnesses::{WITNESS_PATIENCE, WitnessUpdate, Witnesses};
+pub use witnesses::{WitnessUpdate, Witnesses};
 pub use write_gate::WriteGate;

@@ -3,7 +3,8 @@
 //! The copies alone cannot show that a log is current. A commit that changed only the catalog is in none of them, and a
 //! log from a backup does not know where the later copies are. It does know the hosts. So a commit is acknowledged only
 //! when half of the hosts hold a watermark that an older log would not know, and a leader whose log may have gone back
-//! in time answers nothing until more than half have shown it theirs. Those two sets share a host.
+//! in time answers nothing until every host has shown it theirs. A majority would not do, since a host that is late may
+//! be the only one whose disk was not restored along with the coordinators'. Only an operator can excuse a host.
 //!
 //! Only the [hosts in use](crate::ClusterLayout::hosts_in_use) are counted. A host may be added before it has been
 //! started, or be emptied and stopped before it is retired, and neither may hold up a commit or a start.
@@ -13,16 +14,11 @@
 //!
 //! Invariant: a host's watermark is replaced only by a later one, from a log that knows both.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::{CommitNumber, HostId};
 
 use crate::{ClusterState, Watermark};
-
-/// How long a leader waits for every host before it settles for a majority. A host that is late may be the only one
-/// whose disk was not restored along with the coordinators'.
-pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A compare-and-swap of a host's watermark, so it does no harm late, twice, or from a log that has gone back in time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +41,8 @@ pub struct Witnesses {
     first_commit: CommitNumber,
     /// The last answer of each host, if the log knows it.
     held: BTreeMap<HostId, Option<Watermark>>,
+    /// The hosts that an operator has declared lost.
+    excused: BTreeSet<HostId>,
     latest: Option<Watermark>,
     is_vouched_for: bool,
     host_ahead: Option<(HostId, Watermark)>,
@@ -56,6 +54,7 @@ impl Witnesses {
         Witnesses {
             first_commit: state.commit().next(),
             held: BTreeMap::new(),
+            excused: BTreeSet::new(),
             latest: None,
             is_vouched_for: false,
             host_ahead: None,
@@ -80,13 +79,14 @@ impl Witnesses {
         }
     }
 
-    /// Vouches for the log if enough hosts have answered. `now` is the time since the election, and `lost` is a host
-    /// that an operator has declared lost.
-    pub fn review(&mut self, now: Duration, state: &ClusterState, lost: Option<HostId>) {
-        let silent = self.silent_hosts(state);
-        let all_have_answered = silent.iter().all(|host| Some(*host) == lost);
-        let most_have_answered = 2 * silent.len() < state.layout().hosts_in_use().len();
-        if all_have_answered || (most_have_answered && now >= WITNESS_PATIENCE) {
+    /// Stops waiting for a host, on an operator's word.
+    pub fn excuse(&mut self, host: HostId) {
+        self.excused.insert(host);
+    }
+
+    /// Vouches for the log if every host has answered or been excused.
+    pub fn review(&mut self, state: &ClusterState) {
+        if self.silent_hosts(state).is_empty() {
             self.vouch();
         }
     }
@@ -107,8 +107,10 @@ impl Witnesses {
         self.host_ahead
     }
 
+    /// The hosts that are still waited for.
     pub fn silent_hosts(&self, state: &ClusterState) -> Vec<HostId> {
-        state.layout().hosts_in_use().into_iter().filter(|host| !self.held.contains_key(host)).collect()
+        let is_awaited = |host: &HostId| !self.held.contains_key(host) && !self.excused.contains(host);
+        state.layout().hosts_in_use().into_iter().filter(is_awaited).collect()
     }
 
     /// What to send with the next question to a host.
@@ -158,10 +160,12 @@ mod tests {
         let applied = state.apply(term, &Command::Commit(record)).unwrap();
 
         witnesses.heard(&state, HostId(0), Some(Watermark { applied, txn }));
-        witnesses.review(WITNESS_PATIENCE, &state, None);
+        witnesses.review(&state);
         assert!(!witnesses.is_vouched_for() && !witnesses.enough_have_recorded(&state, applied));
         witnesses.heard(&state, HostId(1), Some(Watermark { applied, txn }));
-        witnesses.review(WITNESS_PATIENCE, &state, None);
-        assert!(witnesses.is_vouched_for() && witnesses.enough_have_recorded(&state, applied));
+        assert!(witnesses.enough_have_recorded(&state, applied));
+        witnesses.heard(&state, HostId(2), None);
+        witnesses.review(&state);
+        assert!(witnesses.is_vouched_for());
     }
 }

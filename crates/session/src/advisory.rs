@@ -95,6 +95,10 @@ impl AdvisoryLocks {
         Ok(())
     }
 
+    pub fn holds_any(&self) -> bool {
+        self.holder.is_some()
+    }
+
     /// Returns whether the session had it.
     pub fn unlock(&mut self, lock: Lock) -> bool {
         let Some(count) = self.of_session.get_mut(&lock) else { return false };

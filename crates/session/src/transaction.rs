@@ -3,6 +3,7 @@
 //! The segments hold a transaction's writes by statement number, and show or commit only the statements that they
 //! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 
@@ -256,7 +257,7 @@ impl Transaction {
                     .iter()
                     .for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
             }
-            *work.changed_rows.entry(storages).or_default() += rows;
+            work.note_changed_rows(storages, rows);
         }
     }
 
@@ -307,8 +308,7 @@ impl Transaction {
         let Work { statements, changed_rows, catalog, memory: _memory, unconfirmed: _ } =
             Arc::unwrap_or_clone(self.work);
         changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
-        writer
-            .commit(Changes { writes: statements, storages: changed_rows.into_keys().flatten().collect(), catalog })
-            .await
+        let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();
+        writer.commit(Changes { writes: statements, storages: storages.into_iter().collect(), catalog }).await
     }
 }

@@ -1,7 +1,8 @@
 //! Learns the cluster's layout, and keeps it in the host's folder for the host's other processes.
 //!
 //! The leader says when the layout has changed. A host that finds no leader may be looking for the coordinators where
-//! they no longer are, so it asks other hosts. Every layout that anyone knows was committed, so the latest is the best.
+//! they no longer are, so it asks other hosts. Every layout that anyone knows was committed, so the latest is the best,
+//! unless a restore has missed its host (see [`layout_file`]).
 //!
 //! Invariant: a layout is on this host's disk before any of its processes acts on it.
 
@@ -56,15 +57,24 @@ impl Discovery {
     /// Returns whether it found a later layout.
     async fn learn(&self) -> bool {
         let config = self.directory.current();
-        let latest = match leader::ask(&self.network, &config, &GetLayout, PATIENCE).await {
+        let from_leader = leader::ask(&self.network, &config, &GetLayout, PATIENCE).await;
+        let is_from_leader = from_leader.is_some();
+        let latest = match from_leader {
             Some(from_leader) => from_leader,
             None => ask_hosts(&self.network, &config).await,
         };
-        let Some(layout) = latest.filter(|layout| layout.version > config.layout_version() && layout.is_valid()) else {
+        let Some(layout) = latest.filter(|layout| layout.version >= config.layout_version() && layout.is_valid())
+        else {
             return false;
         };
-        if let Err(error) = layout_file::write(&self.dir, &layout) {
-            tracing::error!("cannot record the layout: {error}");
+        let is_later = layout.version > config.layout_version();
+        let recorded = match (is_from_leader, is_later) {
+            (true, true) => layout_file::write(&self.dir, &layout).and_then(|()| layout_file::confirm(&self.dir)),
+            (true, false) => layout_file::confirm(&self.dir),
+            (false, true) => layout_file::write_unconfirmed(&self.dir, &layout),
+            (false, false) => Ok(()),
+        };
+        if recorded.inspect_err(|error| tracing::error!("cannot record the layout: {error}")).is_err() || !is_later {
             return false;
         }
         self.directory.update(layout.amend(&config));

@@ -77,6 +77,9 @@ pub async fn run(options: Options) -> Result<()> {
     folder_version::check(&dir)?;
     let file = read_config(&config_file)?;
     let folder = HostFolder(std::path::absolute(dir)?);
+    if folder.pid_of(Process::Host).is_none() {
+        layout_file::forget_unconfirmed(&folder.0).context("cannot record the layout")?;
+    }
     let mut layout = layout_file::read(&folder.0);
     if join && layout.is_none() && file.host_named(&name).is_err() {
         let secrets = secrets::for_host(secrets.clone(), &config_file, &file, &folder)?;

@@ -58,6 +58,9 @@ pub struct Status {
     /// The host that is draining or drained.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub draining: Option<String>,
+    /// Whom a restarted coordinator or a segment without a primary waits for, and what to do about it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub waiting: Vec<String>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
@@ -176,6 +179,7 @@ impl Status {
         let leader = cluster_status.as_ref().map(|cluster_status| cluster_status.leader);
         let error = cluster_status.as_ref().and_then(|cluster_status| cluster_status.error.as_ref());
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
+        let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
         Status {
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
@@ -192,6 +196,7 @@ impl Status {
                 .map(|host| layout.host(host).name.clone()),
             term: cluster_status.map(|cluster_status| cluster_status.term.0),
             epoch: roster.epoch.0,
+            waiting,
             processes,
             leader,
             layout,
@@ -226,6 +231,29 @@ impl Status {
             }
         }
     }
+}
+
+fn awaited_copies(roster: &Roster, layout: &ClusterLayout) -> Vec<String> {
+    let describe = |(segment, hosts): (SegmentId, Vec<HostId>)| {
+        let names: Vec<_> = hosts.iter().map(|host| layout.host(*host).name.as_str()).collect();
+        let problem = format!("Segment {segment} has no primary: no copy that answers is known to have every commit.");
+        match names.is_empty() {
+            true => problem,
+            false => format!("{problem} It waits for {}, whose disk must be kept.", names.join(" or ")),
+        }
+    };
+    roster.awaited_copies().map(describe).collect()
+}
+
+/// For a cluster without a leader. If two coordinators are running, one of them has probably restarted.
+fn awaited_coordinator(processes: &[ProcessStatus]) -> Vec<String> {
+    let is_absent = |it: &&ProcessStatus| matches!(it.process, Process::Coordinator(_)) && it.pid.is_none();
+    let absent: Vec<_> = processes.iter().filter(is_absent).collect();
+    let [ProcessStatus { host, .. }] = absent[..] else { return Vec::new() };
+    vec![format!(
+        "A coordinator that has restarted waits for the one on {host}. \
+         Start that, or if it is gone for good, run `ledgerline declare-lost --host {host}`."
+    )]
 }
 
 fn last_known_roster(cluster: &ClusterFolder) -> Roster {

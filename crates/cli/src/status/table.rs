@@ -39,6 +39,7 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {
         paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
     }
+    paragraphs.extend((!status.waiting.is_empty()).then(|| status.waiting.join("\n")));
     paragraphs.extend(status.error.iter().map(|error| format!("Error: {error}")));
     let Status { dsn, balanced_dsn, jdbc_url, console, .. } = status;
     paragraphs.push(format!("To spread clients over the coordinators, use\n  {balanced_dsn}\n  {jdbc_url}"));
@@ -55,6 +56,9 @@ fn verdict(status: &Status) -> &'static str {
         Status { error: Some(_), .. } => "refusing every statement",
         Status { healthy: true, .. } => "healthy",
         Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
+        Status { term: Some(_), waiting, .. } if !waiting.is_empty() => {
+            "degraded: some segments cannot take writes or be read"
+        }
         Status { term: Some(_), .. } => "degraded: some segments cannot take writes",
         _ if status.processes.iter().all(|process| process.pid.is_none()) => "stopped",
         _ => "without a leader",

@@ -382,7 +382,7 @@ async fn start_only(cluster: &Cluster, hosts: &[&str]) -> Vec<tokio::process::Ch
 }
 
 #[tokio::test]
-async fn restored_hosts_answer_nothing_until_most_hosts_have_vouched_for_their_log() {
+async fn restored_hosts_answer_nothing_until_every_host_has_vouched_for_their_log() {
     let cluster = Cluster::start(crate::LEDGERLINE, 6, 1).await;
     cluster.connect().await.run("CREATE VIEW v AS SELECT 'old'").await;
     cluster.down().await;
@@ -396,7 +396,7 @@ async fn restored_hosts_answer_nothing_until_most_hosts_have_vouched_for_their_l
     restored.iter().for_each(|host| restore_from_old(&cluster, &cluster.dir().join(host)));
 
     let _restored = start_only(&cluster, &restored).await;
-    tokio::time::sleep(protocol::WITNESS_PATIENCE).await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert!(Session::open(&cluster.dsn()).await.is_err(), "a client was let in");
     await_report(&cluster, "vouch for their log: h3, h4, h5").await;
     let _ahead = start_only(&cluster, &["h5"]).await;
@@ -417,8 +417,10 @@ async fn a_running_statement_ends_when_a_late_host_shows_that_the_log_has_lost_c
     let restored = ["h0", "h1", "h2"];
     restored.iter().for_each(|host| restore_from_old(&cluster, &cluster.dir().join(host)));
 
-    // Nothing tells this from a cluster that was restored whole and has one host down, so it must start.
+    // Nothing tells this from a cluster that was restored whole and has one host down, so the operator decides.
     let _restored = start_only(&cluster, &restored).await;
+    await_report(&cluster, "vouch for their log: h3").await;
+    cluster.ledgerline(&["declare-lost", "--host=h3"]).await.unwrap();
     cluster.await_status("writes are taken", |status| status.takes_writes).await;
     let reader = cluster.connect().await;
     let observer = cluster.connect().await;

@@ -17,7 +17,9 @@ use protocol::Command;
 
 use super::confirm::WhichTerm;
 use super::fence::Fence;
-use super::rejoin::{CopyImage, DeclareLost, Inspect, Memory};
+use super::lost::DeclareLost;
+use super::pieces::{CopyImage, CopyPiece, Piece};
+use super::rejoin::{Inspect, Memory};
 use super::store::{Image, StoredSnapshot};
 use super::{Entry, LogId, Proposal, SnapshotMeta, Types, Vote};
 
@@ -65,8 +67,18 @@ model::formats! {
     call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord, #[since(V2)] 2 => fence: Option<Fence> }
     call WhichTerm { #[since(V2)] 0 => fence: Option<Fence> }
     call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest, #[since(V2)] 2 => generations: Option<Generations> }
-    struct InspectReply { 0 => vote: Option<VoteRecord>, 1 => last: Option<EntryId>, 2 => has_lost_log: bool }
+
+    struct InspectReply {
+        0 => vote: Option<VoteRecord>,
+        1 => last: Option<EntryId>,
+        2 => has_lost_log: bool,
+        #[advisory(V2)] 3 => has_continuity: bool,
+        #[advisory(V2)] 4 => sends_pieces: bool,
+    }
+
     call CopyImage {}
+    #[since(V2)] call CopyPiece { 0 => from: CoordinatorId, 1 => transfer: u64, 2 => offset: u64 }
+    struct Piece { 0 => bytes: Bytes, 1 => is_last: bool }
 
     struct ImageReply {
         0 => vote: Option<VoteRecord>,
@@ -371,17 +383,25 @@ pub struct InspectReply {
     vote: Option<VoteRecord>,
     last: Option<EntryId>,
     has_lost_log: bool,
+    has_continuity: bool,
+    sends_pieces: bool,
 }
 
 impl From<Memory> for InspectReply {
-    fn from(Memory { vote, last, has_lost_log }: Memory) -> Self {
-        InspectReply { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log }
+    fn from(Memory { vote, last, has_lost_log, has_continuity, sends_pieces }: Memory) -> Self {
+        InspectReply {
+            vote: vote.map(Into::into),
+            last: last.map(Into::into),
+            has_lost_log,
+            has_continuity,
+            sends_pieces,
+        }
     }
 }
 
 impl From<InspectReply> for Memory {
-    fn from(InspectReply { vote, last, has_lost_log }: InspectReply) -> Self {
-        Memory { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log }
+    fn from(InspectReply { vote, last, has_lost_log, has_continuity, sends_pieces }: InspectReply) -> Self {
+        Memory { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log, has_continuity, sends_pieces }
     }
 }
 

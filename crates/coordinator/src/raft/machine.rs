@@ -73,8 +73,9 @@ impl Machine {
     }
 
     /// A snapshot that fails to install stops Raft, so one from a peer is tried first.
-    pub fn check_snapshot(state: &Bytes) -> io::Result<()> {
-        decode::<(ClusterState, History)>(state).map(drop)
+    pub fn check_snapshot(state: &Bytes) -> model::Result<()> {
+        let decoded = model::codec::from_bytes::<(ClusterState, History)>(state);
+        decoded.map(drop).map_err(|error| error.into_sql_error("cannot decode a snapshot"))
     }
 
     /// Fails, and so stops this coordinator, if the cluster version has passed what this build supports.

@@ -2,8 +2,8 @@
 //!
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
-//! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole. `scrub` reads the disk back.
-//! `election` decides when a standby stands.
+//! `bounds` keeps the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
+//! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 
 mod bounds;
@@ -13,7 +13,9 @@ mod election;
 mod fence;
 mod format;
 pub mod fuzzing;
+mod lost;
 mod machine;
+mod pieces;
 mod rejoin;
 mod scrub;
 mod store;
@@ -35,14 +37,15 @@ use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
 use tokio::sync::{SetOnce, watch};
 
-pub use self::bounds::check_size;
+pub use self::bounds::Room;
 pub use self::confirm::{Attestation, Verdict};
 use self::disk::Disk;
 pub use self::election::{IsCoordinatorStarved, Punctuality};
 pub use self::fence::{Fence, Fenced};
+pub use self::lost::DeclareLost;
 pub use self::machine::Applied;
 use self::machine::Machine;
-pub use self::rejoin::DeclareLost;
+pub use self::rejoin::Continuity;
 pub use self::scrub::last_scrub;
 use self::store::Store;
 
@@ -120,6 +123,7 @@ pub struct Joining {
     raft: Arc<SetOnce<Raft>>,
     dir: PathBuf,
     had_a_log: bool,
+    continuity: Continuity,
 }
 
 impl Joining {
@@ -127,20 +131,24 @@ impl Joining {
         let store = Store::open(dir, peers.config.cluster_id)?;
         let raft = Arc::new(SetOnce::new());
         let had_a_log = Disk::was_damaged(dir)? || crate::roster_file::has_roster(dir)?;
-        rejoin::serve(&peers, &store, had_a_log);
-        transport::serve(&peers, &raft);
+        let continuity = Continuity::default();
+        rejoin::serve(&peers, &store, had_a_log, &continuity);
+        pieces::serve(&peers, &store);
+        lost::serve(&peers, &store);
+        transport::serve(&peers, &raft, &store);
         confirm::serve(&peers, &raft, &store);
-        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log })
+        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity })
     }
 
     /// Waits to hear from both peers.
     pub async fn join(self) -> io::Result<ReplicatedLog> {
-        let Joining { peers, store, raft: running, dir, had_a_log } = self;
-        rejoin::recover_memory(&peers, &store, had_a_log).await?;
+        let Joining { peers, store, raft: running, dir, had_a_log, continuity } = self;
+        rejoin::recover_memory(&peers, &store, had_a_log, &continuity).await?;
+        tokio::spawn(lost::watch_for_return(peers.clone(), store.clone()));
         Disk::remove_old_damaged_files(&dir)?;
         let is_new_cluster = store.image().last_log_id().is_none();
         let (machine, applied) = Machine::new(store.clone())?;
-        let connector = transport::Connector(peers.clone());
+        let connector = transport::Connector(peers.clone(), store.clone());
         let raft = Raft::new(peers.me, Arc::new(settings()), connector, store.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         // Were all three to found the cluster, they would split their first vote.
@@ -150,7 +158,7 @@ impl Joining {
         running.set(raft.clone()).map_err(|_| io::Error::other("Raft was started twice"))?;
         tokio::spawn(bounds::purge_when_bulky(raft.clone(), applied.clone()));
         tokio::spawn(election::time_elections(peers.clone(), raft.clone(), store.clone()));
-        Ok(ReplicatedLog { peers, store, raft, applied })
+        Ok(ReplicatedLog { peers, store, raft, applied, continuity })
     }
 }
 
@@ -176,6 +184,7 @@ pub struct ReplicatedLog {
     store: Store,
     raft: Raft,
     pub applied: watch::Receiver<Arc<Applied>>,
+    pub continuity: Continuity,
 }
 
 impl ReplicatedLog {

@@ -10,8 +10,7 @@
 //!
 //! One other would not do: the one left out may be the only other holder of a commit. A peer that is itself waiting
 //! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
-//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from. An
-//! old disk may hold one that has lapsed, so it counts only if the remaining peer holds it too.
+//! is dead, until an operator declares that peer lost. [`super::lost`] says when that declaration counts.
 //!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
 //! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
@@ -20,23 +19,38 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::config::{ConfigDigest, Generations};
 use model::{CoordinatorId, SqlError, SqlState};
+use tokio::time::Instant;
 
-use super::format::{ImageReply, InspectReply};
+use super::format::InspectReply;
+use super::pieces::copy_image;
 use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const LAPSED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
-const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// In attempts.
-const COMPLAINT_INTERVAL: u32 = 400;
+const FIRST_COMPLAINT_AFTER: Duration = Duration::from_secs(5);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Whether this process has been taking part in Raft since a moment at which the log was vouched for, or has rejoined
+/// by hearing from two that have.
+#[derive(Clone, Default)]
+pub struct Continuity(Arc<AtomicBool>);
+
+impl Continuity {
+    /// Takes a verdict on the log if there is one, and returns the latest.
+    pub fn update(&self, is_log_current: Option<bool>) -> bool {
+        is_log_current.inspect(|verdict| self.0.store(*verdict, Ordering::Relaxed));
+        self.0.load(Ordering::Relaxed)
+    }
+}
 
 pub(super) struct Inspect {
     pub(super) from: CoordinatorId,
@@ -51,12 +65,16 @@ pub(super) struct Memory {
     pub(super) last: Option<LogId>,
     /// Whether it has no log, though its folder shows that it once had one.
     pub(super) has_lost_log: bool,
+    pub(super) has_continuity: bool,
+    /// Whether its build and the cluster version allow its image to be copied in pieces.
+    pub(super) sends_pieces: bool,
 }
 
 impl Memory {
     fn of(image: &Image, had_a_log: bool) -> Memory {
         let last = last_of(image);
-        Memory { vote: image.vote, last, has_lost_log: had_a_log && last.is_none() }
+        let has_lost_log = had_a_log && last.is_none();
+        Memory { vote: image.vote, last, has_lost_log, has_continuity: false, sends_pieces: true }
     }
 }
 
@@ -77,31 +95,16 @@ impl Call for Inspect {
     const LANE: Lane = Lane::Control;
 }
 
-pub(super) struct CopyImage;
-
-impl Call for CopyImage {
-    type Reply = ImageReply;
-    const NAME: &'static str = "raft.copy";
-    const LANE: Lane = Lane::Files;
-}
-
-/// An operator's word that this coordinator's process is gone, so that the others may restart without it.
-pub struct DeclareLost(pub CoordinatorId);
-
-impl Call for DeclareLost {
-    type Reply = ();
-    const NAME: &'static str = "raft.declare_lost";
-    const LANE: Lane = Lane::Control;
-}
-
 /// Answers other coordinators' questions, from now on.
-pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
+pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Continuity) {
+    let continuity = continuity.clone();
     let inspected = store.clone();
     let my_digest = peers.config.digest();
     let asked = peers.clone();
     peers.network.handle(move |Inspect { from, config_digest, generations }| {
         let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
         let store = inspected.clone();
+        let has_continuity = continuity.update(None);
         async move {
             if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.
@@ -110,51 +113,54 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
             if !agrees_on_moves {
                 return Err(SqlError::interrupted("the two sides know of different moves of coordinators"));
             }
-            store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
-            Ok(Memory::of(&store.image(), had_a_log).into())
-        }
-    });
-    let copied = store.clone();
-    peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image().clone().into())));
-    let told = store.clone();
-    let me = peers.me;
-    peers.network.handle(move |DeclareLost(lost)| {
-        let store = told.clone();
-        async move {
-            if lost == me {
-                let message = format!("coordinator {lost} is running, so it is not lost");
-                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
-            }
-            Ok(store.save(Change::Lost(Some(lost))).await?)
+            store.note_alive(from).await?;
+            Ok(Memory { has_continuity, ..Memory::of(&store.image(), had_a_log) }.into())
         }
     });
 }
 
 /// Returns once the store holds all that this coordinator may ever have promised.
-pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool) -> io::Result<()> {
-    for attempt in 1u32.. {
+pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, continuity: &Continuity) -> io::Result<()> {
+    let mut complain_at = Instant::now() + FIRST_COMPLAINT_AFTER;
+    loop {
         match try_to_recover(peers, store, had_a_log).await {
-            Ok(change) => return store.save(change).await,
+            Ok(Recovered { change, heard }) => {
+                store.save(change).await?;
+                for (peer, _) in &heard {
+                    store.note_alive(*peer).await?;
+                }
+                // A declaration that is left has just been confirmed by the remaining peer.
+                store.is_lost_confirmed.store(true, Ordering::Relaxed);
+                continuity.update(Some(heard.iter().filter(|(_, memory)| memory.has_continuity).count() == 2));
+                return Ok(());
+            }
             Err(Obstacle::LostLogs) => {
                 return Err(io::Error::other(
                     "too many coordinators have lost their logs to be sure of every commit; \
                      see \"Damage\" in docs/operating.md",
                 ));
             }
-            Err(Obstacle::Silent(silent)) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
-                "waiting for the coordinator on {}, which is down or has a different configuration; \
-                 if it is gone for good, run `ledgerline declare-lost`",
-                peers.host_name_of(silent)
-            ),
-            Err(_) => {}
+            Err(Obstacle::Silent(silent)) if Instant::now() > complain_at => {
+                tracing::warn!(
+                    "waiting for the coordinator on {}, which is down or has a different configuration; \
+                     if it is gone for good, run `ledgerline declare-lost`",
+                    peers.host_name_of(silent)
+                );
+                complain_at = Instant::now() + COMPLAINT_INTERVAL;
+            }
+            Err(Obstacle::Silent(_)) => {}
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
-    Err(io::Error::other("gave up waiting for the other coordinators"))
 }
 
-/// Returns what to remember.
-async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Change, Obstacle> {
+struct Recovered {
+    /// What to remember.
+    change: Change,
+    heard: Vec<(CoordinatorId, Memory)>,
+}
+
+async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Recovered, Obstacle> {
     let generations = Some(peers.generations()).filter(|known| *known != Generations::default());
     let inspect = Inspect { from: peers.me, config_digest: peers.config.digest(), generations };
     let inspect = &inspect;
@@ -180,10 +186,13 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
         return Err(Obstacle::LostLogs);
     }
     let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
-    match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last) {
-        Some((peer, _)) => {
-            let copy = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| Obstacle::Silent(*peer))?;
-            let mut image = Image::from(copy);
+    let change = match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last)
+    {
+        Some((peer, memory)) => {
+            let mut image = copy_image(peers, *peer, memory.sends_pieces).await.map_err(|error| {
+                tracing::warn!("cannot copy the log of coordinator {peer}: {error}");
+                Obstacle::Silent(*peer)
+            })?;
             if last_of(&image) < mine.last {
                 // A new leader has just cut the peer's log short.
                 return Err(Obstacle::Silent(*peer));
@@ -191,16 +200,17 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
             tracing::info!("copying the log of coordinator {peer}, which is more recent than the one on this disk");
             votes.extend(image.vote);
             image.vote = Some(safe_vote(peers.me, mine.vote, &votes));
-            Ok(Change::Replace(Box::new(image)))
+            Change::Replace(Box::new(image))
         }
-        None => Ok(Change::Vote(safe_vote(peers.me, mine.vote, &votes))),
-    }
+        None => Change::Vote(safe_vote(peers.me, mine.vote, &votes)),
+    };
+    Ok(Recovered { change, heard })
 }
 
-/// Whether the remaining peer holds the operator's declaration too.
+/// Whether the remaining peer holds the operator's declaration too, and not merely from its disk.
 async fn is_also_declared_lost_by(peers: &Peers, lost: CoordinatorId, heard: &[(CoordinatorId, Memory)]) -> bool {
-    let [(remaining, _)] = heard else { return false };
-    peers.call(*remaining, &CopyImage, COPY_TIMEOUT).await.is_ok_and(|copy| Image::from(copy).lost == Some(lost))
+    let [(remaining, memory)] = heard else { return false };
+    copy_image(peers, *remaining, memory.sends_pieces).await.is_ok_and(|image| image.lost == Some(lost))
 }
 
 /// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.

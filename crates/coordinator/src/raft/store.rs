@@ -11,6 +11,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use model::{ClusterId, CoordinatorId, Term};
@@ -86,12 +87,14 @@ impl Image {
 pub struct Store {
     image: Arc<Mutex<Image>>,
     disk: Arc<Disk>,
+    /// Whether this process has more than its disk's word for [`Image::lost`].
+    pub(super) is_lost_confirmed: Arc<AtomicBool>,
 }
 
 impl Store {
     pub fn open(dir: &Path, cluster: ClusterId) -> io::Result<Store> {
         let (disk, image) = Disk::open(dir, cluster)?;
-        Ok(Store { image: Arc::new(Mutex::new(image)), disk: Arc::new(disk) })
+        Ok(Store { image: Arc::new(Mutex::new(image)), disk: Arc::new(disk), is_lost_confirmed: Arc::default() })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use model::call::{Call, Lane};
 use model::config::COORDINATORS;
-use model::{CoordinatorId, Result, SqlError, Term};
+use model::{CoordinatorId, Result, SqlError, SqlState, Term};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -20,19 +20,23 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 use super::fence::Fenced;
 use super::format::{
     Append, AppendRefusal, AskForVote, EntryId, HandOver, HandOverRefusal, InstallSnapshot, VoteRecord, VoteReply,
 };
 use super::machine::Machine;
-use super::store::StoredSnapshot;
+use super::store::{Store, StoredSnapshot};
 use super::{Peers, Raft, Types, Vote};
 
 /// Long enough for a follower's flush on a busy disk. Elections do not wait for it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a standby waits for its queries to leave room for a snapshot beside the state that it is to replace.
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Call for Append {
     type Reply = Result<Option<EntryId>, AppendRefusal>;
@@ -62,16 +66,19 @@ impl Call for InstallSnapshot {
     const CANCELLABLE: bool = true;
 }
 
-pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>) {
+pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
     let me = peers.me;
     let listener = peers.clone();
+    let appended_to = store.clone();
     handle(peers, raft, move |raft, append: Append| {
         let peers = listener.clone();
+        let store = appended_to.clone();
         async move {
             let request = AppendEntriesRequest::from(append);
             check_sender(me, &request.vote, Sender::Leader)?;
             let leader = request.vote.leader_id;
             peers.punctuality.heard_from_leader(Term(leader.term), leader.voted_for);
+            store.note_alive(leader.voted_for).await?;
             let reply = raft.append_entries(request).await.map_err(stopped)?;
             Ok(reply.map(|last| last.map(Into::into)).map_err(|error| StreamAppendError::from(error).into()))
         }
@@ -88,14 +95,31 @@ pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>) {
         check_sender(me, request.from_leader(), Sender::Leader)?;
         Ok(raft.handle_transfer_leader(request).await.map_err(stopped)?.map_err(Into::into))
     });
-    handle(peers, raft, move |raft, InstallSnapshot { vote, snapshot, fence: _ }| async move {
-        let vote = Vote::from(vote);
-        let StoredSnapshot { meta, state } = snapshot.into();
-        check_sender(me, &vote, Sender::Leader)?;
-        Machine::check_snapshot(&state)?;
-        let reply = raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await.map_err(stopped)?;
-        Ok(reply.vote.into())
+    let refused_since = Arc::new(Mutex::new(None));
+    handle(peers, raft, move |raft, InstallSnapshot { vote, snapshot, fence: _ }| {
+        let refused_since = refused_since.clone();
+        async move {
+            let vote = Vote::from(vote);
+            let StoredSnapshot { meta, state } = snapshot.into();
+            check_sender(me, &vote, Sender::Leader)?;
+            try_snapshot(&state, &refused_since)?;
+            let reply = raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await.map_err(stopped)?;
+            Ok(reply.vote.into())
+        }
     });
+}
+
+/// Refuses a snapshot that would stop Raft. One for which there is never room is let through in the end: the process
+/// then restarts, and rejoins without the old state in its way.
+fn try_snapshot(state: &Bytes, refused_since: &Mutex<Option<Instant>>) -> Result<()> {
+    let outcome = Machine::check_snapshot(state);
+    let mut refused_since = refused_since.lock();
+    if outcome.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
+        let has_waited = refused_since.get_or_insert_with(Instant::now).elapsed() > ROOM_PATIENCE;
+        return if has_waited { Ok(()) } else { outcome };
+    }
+    *refused_since = None;
+    outcome
 }
 
 #[derive(PartialEq)]
@@ -143,24 +167,27 @@ fn stopped(error: impl std::fmt::Display) -> SqlError {
     SqlError::internal(format!("Raft has stopped: {error}"))
 }
 
-pub struct Connector(pub Arc<Peers>);
+pub struct Connector(pub Arc<Peers>, pub Store);
 
 impl RaftNetworkFactory<Types> for Connector {
     type Network = Link;
 
     async fn new_client(&mut self, peer: CoordinatorId, _: &EmptyNode) -> Link {
-        Link { peers: self.0.clone(), peer }
+        Link { peers: self.0.clone(), store: self.1.clone(), peer }
     }
 }
 
 pub struct Link {
     peers: Arc<Peers>,
+    store: Store,
     peer: CoordinatorId,
 }
 
 impl Link {
     async fn call<C: Fenced + Sync>(&self, call: C, timeout: Duration) -> Result<C::Reply, Unreachable<Types>> {
-        self.peers.call_fenced(self.peer, call, timeout).await.map_err(|error| Unreachable::new(&error))
+        let reply = self.peers.call_fenced(self.peer, call, timeout).await.map_err(|error| Unreachable::new(&error))?;
+        self.store.note_alive(self.peer).await.map_err(|error| Unreachable::new(&error))?;
+        Ok(reply)
     }
 }
 

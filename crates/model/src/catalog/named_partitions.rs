@@ -98,8 +98,17 @@ impl Catalog {
 }
 
 /// The catalog's relations by their ids. It is stored as the map alone.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Relations(OrdMap<ObjectId, Relation>);
+///
+/// The second field has the columns that a partition was last given. A new table's partitions are named before they
+/// join its tree, so they cannot find their siblings there.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Relations(OrdMap<ObjectId, Relation>, Arc<[TableColumn]>);
+
+impl PartialEq for Relations {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 impl Relations {
     /// Adds or replaces a relation, and sees to it that partitions share their table's columns.
@@ -111,8 +120,11 @@ impl Relations {
                 let Some(table) = self.get(&partition.table).and_then(Relation::as_table) else { return };
                 let first =
                     table.partitioning.members().next().and_then(|member| self.get(&member.id?)?.as_partition());
-                let shared = first.map(|first| first.columns.clone()).filter(|shared| **shared == *table.columns);
-                self.set_columns(partition.id, &shared.unwrap_or_else(|| table.columns.as_slice().into()));
+                let in_use = [first.map(|first| &first.columns), Some(&self.1)];
+                let shared = in_use.into_iter().flatten().find(|shared| ***shared == *table.columns).cloned();
+                let columns = shared.unwrap_or_else(|| table.columns.as_slice().into());
+                self.set_columns(partition.id, &columns);
+                self.1 = columns;
             }
             _ => {}
         }
@@ -152,13 +164,13 @@ impl Format for Relations {
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        let mut relations = Relations(OrdMap::decode(decoder, budget)?);
+        let mut relations = Relations(OrdMap::decode(decoder, budget)?, Arc::default());
         let tables: Vec<_> = relations.values().filter_map(Relation::as_table).cloned().collect();
         tables.iter().for_each(|table| relations.share_columns(table));
         Ok(relations)
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        Relations(OrdMap::sample(sampler))
+        Relations(OrdMap::sample(sampler), Arc::default())
     }
 }

@@ -167,6 +167,11 @@ impl ClusterState {
         &self.catalog
     }
 
+    /// How many storages have left the catalog, and are remembered because a snapshot may still see them.
+    pub fn dropped_storage_count(&self) -> usize {
+        self.dropped.len()
+    }
+
     pub fn membership(&self, segment: SegmentId) -> &Membership {
         &self.segment(segment).membership
     }

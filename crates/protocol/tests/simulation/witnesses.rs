@@ -4,9 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{
-    ClusterLayout, ClusterState, Command, CommitRecord, WITNESS_PATIENCE, Watermark, WitnessUpdate, Witnesses,
-};
+use ledgerline_protocol::{ClusterLayout, ClusterState, Command, CommitRecord, Watermark, WitnessUpdate, Witnesses};
 use model::{CommitNumber, Epoch, HostId, Term, TxnId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,6 +12,8 @@ use rand::{Rng, SeedableRng};
 use crate::checker::Violation;
 
 const TICK: Duration = Duration::from_millis(50);
+/// Long enough for every host that is up to answer.
+const RESTART: Duration = Duration::from_secs(10);
 const SEEDS: std::ops::Range<u64> = 0..300;
 
 /// Planted in the driver, to show that the check can fail.
@@ -109,7 +109,7 @@ impl World {
                 self.deliver(term, host, message);
             }
         }
-        self.witnesses.review(self.since_election, &self.state, None);
+        self.witnesses.review(&self.state);
         let may_acknowledge = |commit: &mut Commit| {
             let touches_segments = commit.touches_segments || self.bug == Some(Bug::TakeCatalogCommitsForData);
             let required = self.witnesses.required_for(commit.watermark.applied, touches_segments);
@@ -157,13 +157,14 @@ impl World {
         Ok(())
     }
 
-    /// Stops everything, and starts again on this log.
-    fn restart_on(&mut self, log: ClusterState, term: Term) {
+    /// Stops everything, and starts again on this log. The operator declares these hosts lost.
+    fn restart_on(&mut self, log: ClusterState, term: Term, lost: &BTreeSet<HostId>) {
         self.state = log;
         self.term = term;
         self.in_flight.clear();
         self.elect();
-        while self.since_election < 2 * WITNESS_PATIENCE {
+        lost.iter().for_each(|host| self.witnesses.excuse(*host));
+        while self.since_election < RESTART {
             self.step();
         }
     }
@@ -185,7 +186,10 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, Violation> {
     let must_be_noticed = |commit: &Commit| !commit.touches_segments || commit.watermark.txn.term > backup_term;
     let is_stale = world.acknowledged.iter().any(|commit| !backup.knows(commit.watermark) && must_be_noticed(commit));
     world.kill_hosts_at_random();
-    world.restart_on(backup, backup_term);
+    // Half of the hosts hold each such commit, so the operator may excuse any fewer.
+    let minority = usize::from(latest.layout().host_count() - 1) / 2;
+    let lost = world.dead_hosts.iter().copied().take(minority).collect();
+    world.restart_on(backup, backup_term, &lost);
     if is_stale && world.witnesses.is_vouched_for() {
         return Err(Violation("a log that lacks an acknowledged commit was vouched for".to_owned()));
     }
@@ -193,9 +197,9 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, Violation> {
         return Err(Violation("an old log changed a host's watermark".to_owned()));
     }
 
-    // The right log starts, with one host down if there are more than two.
+    // The right log starts, with one host declared lost if there are more than two.
     world.dead_hosts = (latest.layout().host_count() > 2).then_some(HostId(0)).into_iter().collect();
-    world.restart_on(latest, latest_term);
+    world.restart_on(latest, latest_term, &world.dead_hosts.clone());
     if !world.witnesses.is_vouched_for() {
         return Err(Violation("the right log was not vouched for".to_owned()));
     }
@@ -224,15 +228,16 @@ fn planted_bugs_in_the_witnesses_are_caught() {
 }
 
 #[test]
-fn a_majority_is_not_enough_until_the_other_hosts_have_had_time_to_answer() {
+fn a_majority_is_not_enough_and_a_host_that_is_ahead_cannot_be_excused() {
     let state = ClusterState::new(ClusterLayout::regular(4, 1, 4));
     let mut witnesses = Witnesses::new(&state);
     (0..3).for_each(|host| witnesses.heard(&state, HostId(host), None));
-    witnesses.review(WITNESS_PATIENCE - TICK, &state, None);
+    witnesses.review(&state);
     assert!(!witnesses.is_vouched_for());
 
     let unknown = Watermark { applied: CommitNumber(1), txn: TxnId::new(Term(1), 0, 0) };
     witnesses.heard(&state, HostId(3), Some(unknown));
-    witnesses.review(WITNESS_PATIENCE, &state, None);
+    witnesses.excuse(HostId(3));
+    witnesses.review(&state);
     assert!(!witnesses.is_vouched_for());
 }

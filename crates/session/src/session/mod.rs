@@ -223,6 +223,18 @@ impl Session {
         self.settings.timeout("idle_in_transaction_session_timeout").filter(|_| self.status() != Status::Idle)
     }
 
+    pub fn holds_advisory_locks(&self) -> bool {
+        self.advisory.holds_any()
+    }
+
+    /// Runs a wait that comes before a statement, which `statement_timeout` and a cancel end as they would the statement.
+    pub fn wait_interruptibly<F: Future<Output = Result<()>>>(
+        &self,
+        wait: F,
+    ) -> impl Future<Output = Result<()>> + use<F> {
+        self.handle.arm(self.settings.timeout("statement_timeout")).run(wait)
+    }
+
     /// A portal lasts only as long as this stays the same.
     pub fn transactions_ended(&self) -> u64 {
         self.transactions_ended
