@@ -202,7 +202,7 @@ impl Leader {
         effort: Effort,
     ) -> Result<Step> {
         let table = self.root_of(table);
-        let transaction = self.begin();
+        let mut transaction = self.begin();
         transaction.wait_out_drain().await;
         match effort {
             Effort::Cluster { locks_first: true, .. } => drop(self.lock_storage(&transaction, table, storage).await?),
@@ -235,6 +235,7 @@ impl Leader {
         }
         let has_raced = may_have_announced(modified_tables, &lock_names.concat());
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
+        transaction.may_have_sorted = !table.clustering_key().is_empty();
         transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
         Ok(Step { rewritten, has_raced })
     }

@@ -270,6 +270,7 @@ impl Leader {
             let oldest_snapshot = Some(self.oldest_snapshot());
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
+            oldest_snapshot.inspect(|oldest| gate.lock().note_oldest_snapshot(*oldest));
             let routes = self.routes_in_use.targets();
             detector.lock().note_routes_in_use(routes);
             let commands =

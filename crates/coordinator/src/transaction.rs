@@ -59,6 +59,7 @@ impl Leader {
             leader: self.clone(),
             id: TxnId { term: self.term(), sequence },
             is_in_doubt: false,
+            may_have_sorted: false,
             has_started: false.into(),
         }
     }
@@ -112,6 +113,8 @@ pub struct Transaction {
     id: TxnId,
     /// Whether its record has been proposed, and neither applied nor rejected.
     is_in_doubt: bool,
+    /// Whether it is a compaction of a table with a declared order.
+    pub(crate) may_have_sorted: bool,
     /// Whether it has been let past [`Transaction::wait_out_drain`].
     has_started: AtomicBool,
 }
@@ -182,6 +185,9 @@ impl Transaction {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
             drop(room);
+            if let (true, Ok(commit)) = (self.may_have_sorted, &outcome) {
+                changes.writes.keys().for_each(|segment| leader.heartbeats.gate.lock().note_sort(*segment, *commit));
+            }
             leader.written_storages.lock().extend(&changes.storages);
             self.locks().modifiable().for_each(|table| _ = leader.modified_tables.send(table));
             // The client's next statement must find the locks free.

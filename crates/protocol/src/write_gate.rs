@@ -8,12 +8,15 @@
 //! moment, transactions that have yet to lock or write anything wait, while those under way finish. A drain that runs
 //! out of time costs only that wait, and is tried again later.
 //!
+//! Only the primary that sorted a table knows where each row went. A transaction with an older snapshot may yet come to
+//! delete one, so the gate also stays open until no such snapshot is left.
+//!
 //! Invariant: no transaction is inside a closed gate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use model::{SegmentId, TxnId};
+use model::{CommitNumber, SegmentId, TxnId};
 use roaring::RoaringBitmap;
 
 /// How long a switchover waits for a gap between writers before it makes one.
@@ -28,6 +31,8 @@ pub struct WriteGate {
     writers: BTreeMap<TxnId, Writer>,
     closed: BTreeSet<SegmentId>,
     drain: Option<Drain>,
+    /// The last sort on each segment, if some snapshot is older.
+    sorts: BTreeMap<SegmentId, CommitNumber>,
 }
 
 #[derive(Debug)]
@@ -65,6 +70,16 @@ impl WriteGate {
         self.writers.values().any(|writer| writer.segments.contains(segment.0.into()))
     }
 
+    /// Called before the transaction that sorted leaves.
+    pub fn note_sort(&mut self, segment: SegmentId, commit: CommitNumber) {
+        let last = self.sorts.entry(segment).or_insert(commit);
+        *last = commit.max(*last);
+    }
+
+    pub fn note_oldest_snapshot(&mut self, oldest: CommitNumber) {
+        self.sorts.retain(|_, sorted_at| *sorted_at > oldest);
+    }
+
     /// Called when a transaction has ended.
     pub fn leave(&mut self, txn: TxnId) {
         self.writers.remove(&txn);
@@ -81,6 +96,9 @@ impl WriteGate {
 
     /// Returns whether a switchover, which has been due for `waited`, may be proposed now.
     pub(crate) fn try_close(&mut self, now: Duration, segment: SegmentId, waited: Duration) -> bool {
+        if self.sorts.contains_key(&segment) {
+            return false;
+        }
         let inside = self.writers.values().filter(|writer| writer.segments.contains(segment.0.into()));
         let Some(oldest) = inside.map(|writer| writer.entered_at).min() else {
             self.closed.insert(segment);
@@ -120,6 +138,17 @@ mod tests {
         gate.reopen();
         assert!(gate.try_enter(START, TXN, SegmentId(2)));
         gate.leave(TXN);
+        assert!(gate.try_close(START, SEGMENT, Duration::ZERO));
+    }
+
+    #[test]
+    fn a_switchover_waits_for_the_snapshots_that_are_older_than_a_sort() {
+        let mut gate = WriteGate::default();
+        gate.note_sort(SEGMENT, CommitNumber(5));
+        gate.note_oldest_snapshot(CommitNumber(4));
+        assert!(!gate.try_close(START, SEGMENT, Duration::ZERO));
+        assert!(gate.try_close(START, SegmentId(2), Duration::ZERO));
+        gate.note_oldest_snapshot(CommitNumber(5));
         assert!(gate.try_close(START, SEGMENT, Duration::ZERO));
     }
 

@@ -112,6 +112,44 @@ async fn a_restart_beside_a_dead_member_waits_until_that_is_declared_lost() {
 }
 
 #[tokio::test]
+async fn a_declaration_that_only_two_old_disks_hold_excuses_nobody() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    cluster.status().await.on_host("h2").kill();
+    let declare = async || cluster.ledgerline(&["declare-lost", "--host=h2"]).await.ok();
+    eventually("h2 is declared lost", declare).await;
+    cluster.down().await;
+
+    // Nothing tells these two disks from a backup, since which h2 has returned and taken commits.
+    let config = format!("--config={}", cluster.dir().join("cluster.toml").display());
+    let start = |host| {
+        cluster.command(&cluster.dir().join(host), &["host", "--overcommit", "--name", host, &config]).spawn().unwrap()
+    };
+    let _running = ["h0", "h1"].map(start);
+    let names_remedy =
+        async || cluster.ledgerline(&["status"]).await.ok()?.contains("declare-lost --host h2").then_some(());
+    eventually("status names the remedy", names_remedy).await;
+    tokio::time::sleep(TWO_ELECTIONS).await;
+    assert_eq!(cluster.status().await.term, None);
+
+    eventually("h2 is declared lost again", declare).await;
+    cluster.await_status("writes are taken", |status| status.takes_writes).await;
+}
+
+#[tokio::test]
+async fn a_failover_right_after_a_standby_has_restarted_needs_no_operator() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    let status = cluster.await_health().await;
+    let standby = status.select(|process| process.role == Role::Standby).0.remove(0);
+    let log = cluster.dir().join(format!("{}/logs/coordinator-{}.log", standby.host, &standby.host[1..]));
+    standby.alone().kill();
+    let has_rejoined =
+        async || (fs::read_to_string(&log).ok()?.matches("joined the other coordinators").count() == 2).then_some(());
+    eventually("the standby has rejoined", has_rejoined).await;
+    status.on_host(&status.one(Role::Coordinator).host).kill();
+    cluster.await_status("writes are taken", |status| status.takes_writes).await;
+}
+
+#[tokio::test]
 async fn a_damaged_log_is_replaced_from_the_others_even_after_it_has_been_purged() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let session = cluster.connect().await;

@@ -434,6 +434,25 @@ async fn a_running_statement_ends_when_a_late_host_shows_that_the_log_has_lost_c
 }
 
 #[tokio::test]
+async fn a_host_that_is_declared_lost_is_waited_for_again_after_the_next_restart() {
+    let cluster = Cluster::start(crate::LEDGERLINE, 5, 1).await;
+    cluster.connect().await.run("CREATE VIEW v AS SELECT 1").await;
+    let refusal = cluster.ledgerline(&["declare-lost", "--host=h3"]).await.unwrap_err();
+    assert!(refusal.contains("nothing waits for it"), "{refusal}");
+    for _ in 0..2 {
+        cluster.down().await;
+        let _running = start_only(&cluster, &["h0", "h1", "h2"]).await;
+        await_report(&cluster, "vouch for their log: h3, h4.").await;
+        cluster.ledgerline(&["declare-lost", "--host=h3"]).await.unwrap();
+        await_report(&cluster, "vouch for their log: h4.").await;
+        cluster.ledgerline(&["declare-lost", "--host=h4"]).await.unwrap();
+        let read = async || Session::open(&cluster.dsn()).await.ok()?.try_rows("TABLE v").await.ok();
+        assert_eq!(eventually("the view is read", read).await, ["1"]);
+        cluster.down().await;
+    }
+}
+
+#[tokio::test]
 async fn damage_to_the_files_of_running_coordinators_is_found_and_repaired() {
     let (cluster, _) = loaded_cluster(3).await;
     let standbys = cluster.status().await.select(|process| process.role == Role::Standby).0;

@@ -1,6 +1,7 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
 mod backfill;
+mod catalog_limits;
 mod checkpoints;
 mod commands;
 mod coordinators;

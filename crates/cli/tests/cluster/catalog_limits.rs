@@ -1,0 +1,63 @@
+//! Whatever the coordinators accept, they can replicate and load again.
+
+use std::fs;
+
+use testbed::{Cluster, Role, Session, sqlstate};
+
+use crate::LEDGERLINE;
+
+/// Runs a statement for 0, 1, 2 and so on, and returns how many were accepted before one got 54000.
+async fn fill(session: &Session, most: usize, statement: impl Fn(usize) -> String) -> usize {
+    for count in 0..most {
+        if let Err(refusal) = session.try_rows(&statement(count)).await {
+            assert_eq!(sqlstate(&refusal), Some("54000"), "{refusal:?}");
+            return count;
+        }
+    }
+    panic!("{most} statements were accepted");
+}
+
+/// Kills every process, and starts the cluster again with an empty disk under one standby.
+async fn restart_without_one_log(cluster: &Cluster) -> Session {
+    let status = cluster.await_health().await;
+    status.assert_within_memory_caps();
+    status.all().kill();
+    cluster.down().await;
+    let standbys = status.select(|process| process.role == Role::Standby);
+    fs::remove_dir_all(&standbys.0[0].dir).unwrap();
+    cluster.up().await;
+    cluster.await_health().await.assert_within_memory_caps();
+    cluster.connect().await
+}
+
+#[tokio::test]
+async fn a_catalog_that_is_full_of_wide_tables_with_daily_partitions_outlasts_a_restart() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let columns: Vec<_> = (0..200).map(|number| format!("c{number} int")).collect();
+    let columns = columns.join(", ");
+    let days = "PARTITION BY RANGE (c1) (START (0) END (3650) EVERY (1))";
+    let create = |number| format!("CREATE TABLE t{number} ({columns}) DISTRIBUTED BY (c0) {days}");
+    let tables = fill(&session, 200, create).await;
+    assert!(tables >= 60, "only {tables} tables fit");
+    session.run("TRUNCATE t0; ALTER TABLE t1 DROP c199; INSERT INTO t2 (c0, c1) VALUES (1, 3649)").await;
+
+    let session = restart_without_one_log(&cluster).await;
+    assert_eq!(session.value("SELECT c1 FROM t2").await, "3649");
+    session.run("DROP TABLE t0, t1").await;
+    session.run(&create(0)).await;
+}
+
+#[tokio::test]
+async fn a_full_catalog_still_takes_a_password_and_a_first_value_of_a_sequence() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE ROLE ann; CREATE SEQUENCE s; CREATE TABLE a (n int UNIQUE)").await;
+    session.run("CREATE TABLE b (n int REFERENCES a (n))").await;
+    for bytes in [1 << 20, 1 << 15, 1 << 10, 1] {
+        fill(&session, 64, |number| format!("CREATE VIEW v{bytes}_{number} AS SELECT '{}'", "x".repeat(bytes))).await;
+    }
+    session.run("ALTER ROLE ann PASSWORD 'secret'").await;
+    assert_eq!(session.value("SELECT nextval('s')").await, "1");
+    session.run("DROP TABLE a CASCADE").await;
+}
