@@ -19,7 +19,8 @@ These were weighed, and only the last was built.
 | **The same, but only a term's first commit and those that touch no segment wait** | Any other commit is on two copies, and reaches the hosts within half a second. |
 
 Half of the hosts must record, and more than half must be asked, so the two sets meet. A majority alone is weak in the likeliest accident:
-in a cluster of four, the three coordinators' machines are restored whole, and they are a majority. So the leader asks all, and settles for a majority only after 5 s.
+in a cluster of four, the three coordinators' machines are restored whole, and they are a majority. So the leader asks all, and at first settled for a majority after 5 s.
+That [lost commits](bug-restored-majority-answers-and-commits-as-of-the-backup.md), and it now waits until an operator excuses a host.
 
 That wait would have been added to every failover in which a host died. But a disk goes back in time only while its process is down, and
 rejoining makes up for one. So two coordinators that have kept running since the log was last vouched for vouch for it themselves, in one round trip.
@@ -48,7 +49,7 @@ the copy is opened as a start would open it. It is then compared with memory, be
 
 ## What is left
 
-- If every host that recorded a commit is down or was restored too, and the rest are a majority, the old log answers until one that is ahead is heard from.
+- If every host that recorded a commit is down or was restored too, and an operator excuses those that are down, the old log answers until one that is ahead is heard from.
   Nothing can tell that from a whole backup with a host down.
 - A leader that is waiting for the hosts does not hand over to a standby that reaches more of them.
 - The pause of the writer while a large Raft file is copied was not measured.

@@ -102,7 +102,11 @@ impl Leader {
             // Round robin, so that a few busy tables cannot keep the rest waiting.
             for table in later.into_iter().chain(earlier) {
                 let due: Vec<_> = table.storages().filter_map(|storage| untidy.remove_entry(&storage)).collect();
-                if !due.is_empty() && running.len() < TABLES_AT_ONCE && !running.contains_key(&table.id) {
+                if !due.is_empty()
+                    && !self.must_not_sort(table)
+                    && running.len() < TABLES_AT_ONCE
+                    && !running.contains_key(&table.id)
+                {
                     let task = tokio::spawn(self.clone().compact_in_background(table.clone(), due));
                     running.insert(table.id, AbortOnDropHandle::new(task));
                     last_started = table.id;
@@ -135,12 +139,18 @@ impl Leader {
                 let is_unsorted = |storage: &StorageId| written.contains(storage) && !table.clustering_key().is_empty();
                 *done = table.storages().filter(|storage| done.contains(storage) && !is_unsorted(storage)).collect();
                 if !resting.contains_key(&table.id)
+                    && !self.must_not_sort(table)
                     && self.compact_each_partition(table, done).await.is_err_and(|it| it.state == SqlState::DISK_FULL)
                 {
                     resting.insert(table.id, Instant::now());
                 }
             }
         }
+    }
+
+    /// Whether the background must leave the table alone, so that a switchover gets its turn.
+    fn must_not_sort(&self, table: &Table) -> bool {
+        !table.clustering_key().is_empty() && self.heartbeats.gate.lock().holds_back_sorts(self.heartbeats.now())
     }
 
     /// Takes a step in each partition that is not `done`, and adds to those any that had nothing left to rewrite.

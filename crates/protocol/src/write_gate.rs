@@ -9,7 +9,8 @@
 //! out of time costs only that wait, and is tried again later.
 //!
 //! Only the primary that sorted a table knows where each row went. A transaction with an older snapshot may yet come to
-//! delete one, so the gate also stays open until no such snapshot is left.
+//! delete one, so the gate also stays open until no such snapshot is left. Background sorts rest meanwhile, or where long
+//! queries overlap there would always be one.
 //!
 //! Invariant: no transaction is inside a closed gate.
 
@@ -25,6 +26,10 @@ const DRAIN_AFTER: Duration = Duration::from_secs(5);
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 /// From the start of one drain to the start of the next.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
+/// Background sorts rest for so long while a switchover waits, and then work for as long, in turn.
+const SORTING_REST: Duration = Duration::from_secs(600);
+/// A rest ends this soon after the last switchover that asked for it.
+const SORTING_REST_LAPSE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct WriteGate {
@@ -33,6 +38,7 @@ pub struct WriteGate {
     drain: Option<Drain>,
     /// The last sort on each segment, if some snapshot is older.
     sorts: BTreeMap<SegmentId, CommitNumber>,
+    sorting_rests_until: Duration,
 }
 
 #[derive(Debug)]
@@ -76,6 +82,10 @@ impl WriteGate {
         *last = commit.max(*last);
     }
 
+    pub fn holds_back_sorts(&self, now: Duration) -> bool {
+        now < self.sorting_rests_until
+    }
+
     pub fn note_oldest_snapshot(&mut self, oldest: CommitNumber) {
         self.sorts.retain(|_, sorted_at| *sorted_at > oldest);
     }
@@ -97,6 +107,9 @@ impl WriteGate {
     /// Returns whether a switchover, which has been due for `waited`, may be proposed now.
     pub(crate) fn try_close(&mut self, now: Duration, segment: SegmentId, waited: Duration) -> bool {
         if self.sorts.contains_key(&segment) {
+            if (waited.as_secs() / SORTING_REST.as_secs()).is_multiple_of(2) {
+                self.sorting_rests_until = now + SORTING_REST_LAPSE;
+            }
             return false;
         }
         let inside = self.writers.values().filter(|writer| writer.segments.contains(segment.0.into()));
@@ -147,6 +160,9 @@ mod tests {
         gate.note_sort(SEGMENT, CommitNumber(5));
         gate.note_oldest_snapshot(CommitNumber(4));
         assert!(!gate.try_close(START, SEGMENT, Duration::ZERO));
+        assert!(gate.holds_back_sorts(START));
+        assert!(!gate.try_close(SORTING_REST, SEGMENT, SORTING_REST));
+        assert!(!gate.holds_back_sorts(SORTING_REST));
         assert!(gate.try_close(START, SegmentId(2), Duration::ZERO));
         gate.note_oldest_snapshot(CommitNumber(5));
         assert!(gate.try_close(START, SEGMENT, Duration::ZERO));

@@ -63,8 +63,8 @@ impl Amounts {
             (Resource::CatalogMemory, bytes + containers * BYTES_PER_CONTAINER),
             (Resource::Storages, live_storages + dropped_storages),
         ];
-        let limited = temporary_bytes(catalog).into_iter().filter(|(owner, _)| !catalog.roles().is_superuser(*owner));
-        Amounts(limited.map(|(owner, bytes)| (Resource::TemporaryBytes(owner), bytes)).chain(shared).collect())
+        let temporary = temporary_bytes(catalog).into_iter();
+        Amounts(temporary.map(|(owner, bytes)| (Resource::TemporaryBytes(owner), bytes)).chain(shared).collect())
     }
 
     fn of(&self, resource: Resource) -> usize {
@@ -181,6 +181,7 @@ impl Room {
                 Resource::CatalogBytes => (MOST_CATALOG_BYTES, only_adjusts),
                 Resource::CatalogMemory => (self.most_memory, only_adjusts),
                 Resource::Storages => (MOST_STORAGES, is_small),
+                Resource::TemporaryBytes(owner) if changed.roles().is_superuser(owner) => continue,
                 Resource::TemporaryBytes(_) => (MOST_TEMPORARY_BYTES_A_ROLE, only_adjusts),
             };
             let headroom = if has_headroom { limit / HEADROOM_PARTS } else { 0 };
