@@ -7,7 +7,7 @@ use model::{ColumnNumber, Type};
 use roaring::RoaringBitmap;
 
 use crate::bloom::BloomStripe;
-use crate::deleted::SettledDeletes;
+use crate::deleted::{RowSet, SettledDeletes};
 use crate::encoding::{Encodings, PagedDictionary, SymbolTable};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
@@ -155,5 +155,21 @@ impl Format for SymbolTable {
 
     fn sample(sampler: &mut Sampler) -> Self {
         vec![(u64::sample(sampler), 1)].try_into().expect("the sample is well formed")
+    }
+}
+
+impl Format for RowSet {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        self.rows.encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        let rows = RoaringBitmap::decode(decoder, budget)?;
+        Ok(RowSet { count: rows.len(), rows: Pageable::decoded(rows) })
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        let rows = RoaringBitmap::sample(sampler);
+        RowSet { count: rows.len(), rows: Pageable::new(rows) }
     }
 }

@@ -38,7 +38,7 @@ mod strings;
 mod writer;
 mod zone;
 
-pub use deleted::{Deleted, SettledDeletes};
+pub use deleted::{Deleted, RowSet, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};

@@ -23,6 +23,8 @@ pub enum AggregateFunction {
     BitOr,
     /// Merges [`crate::Moments`].
     Moments,
+    /// Merges [`crate::PowerSums`].
+    PowerSums,
     /// Arguments: the text, and the delimiter that goes before it.
     StringAgg,
     /// `StringAgg` of arrays, with an empty one between them. With DISTINCT, `order_by` alone tells values apart.
@@ -75,6 +77,7 @@ impl Aggregate {
             Count | Min | Max | AnyValue | BitAnd | BitOr | StringAgg | ArrayAgg | Mode => true,
             Sum => self.ty.is_exact_number(),
             Moments => false,
+            PowerSums => true,
             PercentileCont | PercentileDisc => matches!(self.args[0], Expr::Literal(..)),
         };
         !is_total || self.exprs().any(Expr::can_fail)
@@ -86,7 +89,7 @@ impl Aggregate {
         match self.function {
             Min | Max | AnyValue | BitAnd | BitOr => true,
             _ if self.is_ordered_float_sum() => false,
-            Moments => true,
+            Moments | PowerSums => true,
             Count | Sum => !self.distinct,
             StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode => false,
         }

@@ -57,6 +57,7 @@ pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::{Context, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
+pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};
 pub use interest::{Interest, Wanted};
 pub use numeric::fit as fit_numeric;
@@ -70,7 +71,7 @@ pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, unify,
+    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

@@ -6,6 +6,7 @@
 //!
 //! Invariant: the values that have been placed take no more memory than the budget.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::fs::File;
 use std::io;
@@ -17,6 +18,11 @@ use std::sync::{Arc, OnceLock};
 use model::codec::{self, Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::{Result, SqlError};
 use parking_lot::{Mutex, RwLock};
+
+thread_local! {
+    /// Where the values that this thread decodes go, during [`PageFile::page_decoded`].
+    static DECODED_GO_TO: RefCell<Option<Arc<PageFile>>> = const { RefCell::new(None) };
+}
 
 pub struct PageFile {
     dir: PathBuf,
@@ -49,6 +55,19 @@ impl PageFile {
     /// Fails once a value could not be read back. Its owner must then rebuild it from wherever it first came from.
     pub fn check(&self) -> Result<()> {
         self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Pages out each value as soon as `decode` has decoded it, so that a record of many is never in memory at once.
+    pub fn page_decoded<T>(self: &Arc<Self>, decode: impl FnOnce() -> T) -> T {
+        let outer = DECODED_GO_TO.replace(Some(self.clone()));
+        let decoded = decode();
+        DECODED_GO_TO.set(outer);
+        decoded
+    }
+
+    fn page<T: Format>(self: &Arc<Self>, value: &T) -> Option<Place<T>> {
+        let bytes = codec::to_bytes(value).ok()?;
+        self.write(&bytes).ok().map(Place::Paged)
     }
 
     fn keep(self: &Arc<Self>, bytes: usize) -> Option<Share> {
@@ -99,12 +118,21 @@ struct Slot {
 
 impl Slot {
     fn read<T: Format>(&self) -> io::Result<T> {
+        Ok(codec::from_own_bytes(&self.encoding()?)?)
+    }
+
+    /// Tells the owner too.
+    fn fail(&self, error: io::Error) -> SqlError {
+        self.owner.failure.get_or_init(|| error.into()).clone()
+    }
+
+    fn encoding(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.length as usize];
         self.owner.file.get().expect("a slot has been written").read_exact_at(&mut bytes, self.offset)?;
         if crc32fast::hash(&bytes) != self.checksum {
             return Err(io::Error::other("a temporary file failed its checksum"));
         }
-        Ok(codec::from_own_bytes(&bytes)?)
+        Ok(bytes)
     }
 }
 
@@ -134,13 +162,17 @@ impl<T> Pageable<T> {
 }
 
 impl<T: Format> Pageable<T> {
+    /// For a value that has just been decoded, which may be [paged out at once](PageFile::page_decoded).
+    pub fn decoded(value: T) -> Self {
+        let paged = DECODED_GO_TO.with_borrow(|pages| pages.as_ref()?.page(&value));
+        paged.map_or_else(|| Self::new(value), |place| Self(RwLock::new(place)))
+    }
+
     /// May read the disk.
     pub fn get(&self) -> Result<Arc<T>> {
         match &*self.0.read() {
             Place::Unplaced(value) | Place::Kept { value, .. } => Ok(value.clone()),
-            Place::Paged(slot) => {
-                slot.read().map(Arc::new).map_err(|error| slot.owner.failure.get_or_init(|| error.into()).clone())
-            }
+            Place::Paged(slot) => slot.read().map(Arc::new).map_err(|error| slot.fail(error)),
         }
     }
 
@@ -152,7 +184,7 @@ impl<T: Format> Pageable<T> {
         };
         let place = match pages.keep(held_bytes(&value)) {
             Some(share) => Some(Place::Kept { value, _share: share }),
-            None => codec::to_bytes(&*value).ok().and_then(|bytes| pages.write(&bytes).ok()).map(Place::Paged),
+            None => pages.page(&*value),
         };
         if let Some(place) = place {
             *self.0.write() = place;
@@ -162,11 +194,15 @@ impl<T: Format> Pageable<T> {
 
 impl<T: Format> Format for Pageable<T> {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        self.get().map_err(EncodeError::<W>::message)?.encode(encoder)
+        let encoding = match &*self.0.read() {
+            Place::Unplaced(value) | Place::Kept { value, .. } => return value.encode(encoder),
+            Place::Paged(slot) => slot.encoding().map_err(|error| EncodeError::<W>::message(slot.fail(error)))?,
+        };
+        encoder.writer_mut().write_all(&encoding).map_err(EncodeError::<W>::write)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        T::decode(decoder, budget).map(Self::new)
+        T::decode(decoder, budget).map(Self::decoded)
     }
 
     fn sample(sampler: &mut Sampler) -> Self {

@@ -277,7 +277,7 @@ impl Writer<'_> {
             AggregateFunction::Max => "max",
             AggregateFunction::AnyValue => "any_value",
             AggregateFunction::BitAnd => "bit_and",
-            AggregateFunction::Moments => "merge",
+            AggregateFunction::Moments | AggregateFunction::PowerSums => "merge",
             AggregateFunction::BitOr => "bit_or",
             AggregateFunction::StringAgg => "string_agg",
             AggregateFunction::ArrayAgg => "array_agg",

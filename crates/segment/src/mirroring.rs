@@ -5,7 +5,7 @@
 //! with a mirror that was appointed a moment ago.
 //!
 //! A [`MirrorWork`] call gives the mirror each statement as it ends, so that it can take the transaction over. The
-//! mirror keeps those in memory, as the primary does, and no commit relies on them.
+//! mirror keeps those outside its log, as the primary does, and no commit relies on them.
 //!
 //! Invariant: the primary never gives up on its mirror by itself. It reports the stall, and waits for a new epoch.
 
@@ -35,6 +35,9 @@ const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The leader takes a role from a copy whose disk has been full for 5 s, if the other member has room.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
+/// it takes the mirror for stalled, which would hold up every other commit.
+const FULL_MEMORY_PATIENCE: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.
@@ -186,7 +189,7 @@ pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) {
     }
 }
 
-/// Tries until the mirror has done what it was asked, or its disk is full.
+/// Tries until the mirror has done what it was asked, or its disk or its memory is full.
 async fn send_to_mirror(
     server: &Server,
     mirror: Member,
@@ -196,6 +199,7 @@ async fn send_to_mirror(
     let lag = server.lags.begin(epoch);
     let stall = server.stalls.begin(epoch);
     let mut last_progress = None;
+    let mut first_refusal = None;
     loop {
         match server.peers.call(mirror.place, request).await {
             Ok(done @ (Mirrored::FlushedBy(_) | Mirrored::HasWork(_))) => return Ok(done),
@@ -209,6 +213,13 @@ async fn send_to_mirror(
                 }
             }
             Err(CallError::Refused(error)) if error.state == SqlState::DISK_FULL => return Err(error),
+            Err(CallError::Refused(error)) if error.state == SqlState::OUT_OF_MEMORY => {
+                if first_refusal.get_or_insert_with(Instant::now).elapsed() > FULL_MEMORY_PATIENCE {
+                    return Err(error);
+                }
+                stall.restart();
+                sleep(RETRY_AFTER).await;
+            }
             Ok(Mirrored::NotTheMirror) | Err(_) => sleep(RETRY_AFTER).await,
         }
     }
@@ -223,6 +234,13 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
         ControlFlow::Break(answer) => return Ok(answer),
     };
     let txn = writes.txn;
+    let store = server.store.clone();
+    let received = writes.clone();
+    crate::blocking(move || {
+        store.place_prepared(&received);
+        Ok(())
+    })
+    .await?;
     server.unless_ended(txn, || server.store.accept(writes))?;
     server.store.flushed().await?;
     Ok(Mirrored::FlushedBy(me))
@@ -235,6 +253,12 @@ pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirror
     if let ControlFlow::Break(answer) = fetch_as_mirror(&server, update.txn, epoch, update.files().collect()).await? {
         return Ok(answer);
     }
+    let store = server.store.clone();
+    let update = crate::blocking(move || {
+        store.place_work(&update);
+        Ok(update)
+    })
+    .await?;
     // The epoch may have ended during the fetch. This lock keeps it from ending before the changes are applied.
     let replica = server.replica.borrow();
     if replica.may_mirror(update.txn, epoch, server.store.applied()) != Readiness::Ready {

@@ -66,6 +66,7 @@ impl Server {
         let replica = watch::Sender::new(nobody_at(place));
         let peers = Arc::new(Peers::new(directory.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
+        store.keep_within(config.segment_memory.0 as usize);
         let fetcher = Fetcher::new(store.clone(), peers.clone());
         let (probes, traffic, lags, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =

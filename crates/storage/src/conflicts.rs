@@ -10,7 +10,8 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use columnar::VisibleFile;
+use columnar::{RowSet, VisibleFile};
+use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState};
 use roaring::{RoaringBitmap, RoaringTreemap};
 
@@ -19,7 +20,7 @@ use crate::permutation::Permutation;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord};
 
-type Rows = BTreeMap<FileId, RoaringBitmap>;
+type Rows = BTreeMap<FileId, Arc<RowSet>>;
 
 /// Finds a file of the table in the manifest.
 pub(crate) type Lookup<'a> = &'a dyn Fn(FileId) -> Option<Entry>;
@@ -27,7 +28,7 @@ pub(crate) type Lookup<'a> = &'a dyn Fn(FileId) -> Option<Entry>;
 /// Where compaction put one file's rows.
 #[derive(Clone, Debug)]
 pub(crate) struct Move {
-    pub(crate) left_behind: Option<Arc<RoaringBitmap>>,
+    pub(crate) left_behind: Option<Arc<RowSet>>,
     /// The rank of its first live row among those of all the files that were replaced.
     pub(crate) start: u64,
     /// The files that the compaction wrote, in order, each with its number of rows.
@@ -41,12 +42,13 @@ impl Move {
         inputs: &[(FileId, VisibleFile)],
         outputs: &[Arc<FileRecord>],
         permutation: Option<&Permutation>,
+        pages: &Arc<PageFile>,
     ) -> Result<BTreeMap<FileId, Move>> {
         let outputs: Arc<[_]> = outputs.iter().map(|file| (file.id, file.summary.rows)).collect();
         let mut moves = BTreeMap::new();
         let mut start = 0;
         for (id, input) in inputs {
-            let left_behind = input.deleted.load()?;
+            let left_behind = input.deleted.load()?.map(|rows| RowSet::placed(Arc::unwrap_or_clone(rows), pages));
             moves.insert(*id, Move { left_behind, start, outputs: outputs.clone(), permutation: permutation.cloned() });
             start += input.live_rows();
         }
@@ -63,34 +65,39 @@ struct MovedRows {
 }
 
 impl MovedRows {
-    /// Rows that were not copied are left out.
-    fn add(&mut self, moved: &Move, rows: &RoaringBitmap) {
-        let none = RoaringBitmap::new();
-        let left_behind = moved.left_behind.as_deref().unwrap_or(&none);
-        let copied = rows - left_behind;
+    /// Rows that were not copied are left out. May read the disk.
+    fn add(&mut self, moved: &Move, rows: &RowSet) -> Result<()> {
+        let left_behind = moved.left_behind.as_ref().map(|rows| rows.load()).transpose()?.unwrap_or_default();
+        let copied = &*rows.load()? - &*left_behind;
         if let Some((first, _)) = moved.outputs.first().filter(|_| !copied.is_empty()) {
             let (_, ranks) = self.ranks.entry(*first).or_insert_with(|| (moved.clone(), RoaringTreemap::new()));
             ranks.extend(copied.into_iter().map(|row| moved.start + u64::from(row) - left_behind.rank(row)));
         }
+        Ok(())
     }
 
     /// Their places in the new files. May read the disk.
-    fn follow(self) -> Result<Rows> {
-        let mut rows = Rows::new();
+    fn follow(self, pages: &Arc<PageFile>) -> Result<Rows> {
+        let mut followed = Rows::new();
         for (moved, ranks) in self.ranks.into_values() {
             let positions = match &moved.permutation {
                 Some(permutation) => permutation.positions_of(&ranks).ok_or_else(order_forgotten)?,
                 None => ranks,
             };
-            rows.append(&mut rows_at(&moved.outputs, positions.into_iter()));
+            for (file, rows) in rows_at(&moved.outputs, positions.into_iter()) {
+                followed.insert(file, RowSet::placed(rows, pages));
+            }
         }
-        Ok(rows)
+        Ok(followed)
     }
 }
 
 /// The rows at some ascending positions in files taken end to end.
-pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u64>) -> Rows {
-    let mut rows = Rows::new();
+pub(crate) fn rows_at(
+    files: &[(FileId, u32)],
+    positions: impl Iterator<Item = u64>,
+) -> BTreeMap<FileId, RoaringBitmap> {
+    let mut rows = BTreeMap::<_, RoaringBitmap>::new();
     let mut file = 0;
     let mut start = 0;
     for position in positions {
@@ -104,31 +111,34 @@ pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u
     rows
 }
 
-/// Fails if a committed row that these writes delete has been deleted since. So that it need not read the disk, it
-/// passes a row that has been sorted since.
-pub(crate) fn check(lookup: Lookup, writes: &TableWrites) -> Result<()> {
+/// Fails if a committed row that these writes delete has been deleted since. It passes a row that has been sorted
+/// since, and uses the disk only for a file that has changed since.
+pub(crate) fn check(lookup: Lookup, writes: &TableWrites, pages: &Arc<PageFile>) -> Result<()> {
     let committed = writes.deleted.iter().filter(|(file, _)| lookup(**file).is_some());
-    let since = Since { lookup, read_at: writes.read_at, follows_sorts: false };
+    let since = Since { lookup, read_at: writes.read_at, follows_sorts: false, pages };
     since.find_live(committed.map(|(file, rows)| (*file, rows.clone())).collect()).map(drop)
 }
 
 /// Makes a whole transaction's writes to a table apply to the manifest as it is now, or fails if they cannot. It may read
 /// the disk. The transaction's lock keeps the table's files and deletes as they are meanwhile.
-pub(crate) fn reconcile(lookup: Lookup, writes: &mut TableWrites) -> Result<()> {
+pub(crate) fn reconcile(lookup: Lookup, writes: &mut TableWrites, pages: &Arc<PageFile>) -> Result<()> {
     if !writes.changes_rows() {
         return Ok(());
     }
-    let since = Since { lookup, read_at: writes.read_at, follows_sorts: true };
+    let since = Since { lookup, read_at: writes.read_at, follows_sorts: true, pages };
     let own: HashSet<_> = writes.added.iter().map(|file| file.id).collect();
     let committed = writes.deleted.extract_if(.., |file, _| !own.contains(file)).collect();
     let still_live = since.find_live(committed)?;
     let mut deleted_meanwhile = MovedRows::default();
     for (file, moved) in &writes.replaced {
         let entry = since.entry(*file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
-        entry.deletes.iter().for_each(|(_, rows)| deleted_meanwhile.add(moved, rows));
+        let unseen = since.deletes(&entry);
+        if !unseen.is_empty() {
+            deleted_meanwhile.add(moved, &*RowSet::union(&unseen, pages)?)?;
+        }
     }
-    for (file, rows) in still_live.into_iter().chain(deleted_meanwhile.follow()?) {
-        *writes.deleted.entry(file).or_default() |= rows;
+    for (file, rows) in still_live.into_iter().chain(deleted_meanwhile.follow(pages)?) {
+        add_rows(&mut writes.deleted, file, rows, pages)?;
     }
     writes.drop_emptied_files();
     Ok(())
@@ -139,6 +149,7 @@ struct Since<'a> {
     lookup: Lookup<'a>,
     read_at: Option<CommitNumber>,
     follows_sorts: bool,
+    pages: &'a Arc<PageFile>,
 }
 
 impl Since<'_> {
@@ -146,6 +157,12 @@ impl Since<'_> {
     /// So it is with any, while the transaction either pins its snapshot or holds the table's lock.
     fn entry(&self, file: FileId) -> Option<Entry> {
         (self.lookup)(file).filter(|entry| entry.settled_through() <= self.read_at)
+    }
+
+    /// The deletes that the transaction may not have seen.
+    fn deletes(&self, entry: &Entry) -> Vec<Arc<RowSet>> {
+        let seen = self.read_at.map_or(0, |read_at| entry.deletes_through(read_at).len());
+        entry.deletes[seen..].iter().map(|(_, rows)| rows.clone()).collect()
     }
 
     /// Follows rows through any number of compactions and patches to the files that hold them now.
@@ -156,23 +173,44 @@ impl Since<'_> {
             while let Some((file, rows)) = sought.pop_first() {
                 let entry = self.entry(file).ok_or_else(concurrent_update)?;
                 // A successor has its file's earlier deletes too.
-                if let Some(successor) = entry.successor.filter(|successor| successor.changed.is_disjoint(&rows)) {
-                    *sought.entry(successor.file).or_default() |= rows;
+                if let Some(successor) = &entry.successor
+                    && !overlaps(&rows, std::slice::from_ref(&successor.changed))?
+                {
+                    add_rows(&mut sought, successor.file, rows, self.pages)?;
                     continue;
                 }
-                if entry.deletes.iter().any(|(_, deleted)| !deleted.is_disjoint(&rows)) {
+                if overlaps(&rows, &self.deletes(&entry))? {
                     return Err(concurrent_update());
                 }
                 match entry.moved {
                     Some(moved) if moved.permutation.is_some() && !self.follows_sorts => {}
-                    Some(moved) => moved_rows.add(&moved, &rows),
-                    None => *found.entry(file).or_default() |= rows,
+                    Some(moved) => moved_rows.add(&moved, &rows)?,
+                    None => add_rows(&mut found, file, rows, self.pages)?,
                 }
             }
-            sought = moved_rows.follow()?;
+            sought = moved_rows.follow(self.pages)?;
         }
         Ok(found)
     }
+}
+
+fn overlaps(rows: &RowSet, others: &[Arc<RowSet>]) -> Result<bool> {
+    if others.is_empty() {
+        return Ok(false);
+    }
+    let rows = rows.load()?;
+    for other in others {
+        if !other.load()?.is_disjoint(&rows) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn add_rows(all: &mut Rows, file: FileId, rows: Arc<RowSet>, pages: &Arc<PageFile>) -> Result<()> {
+    let parts: Vec<_> = all.remove(&file).into_iter().chain([rows]).collect();
+    all.insert(file, RowSet::union(&parts, pages)?);
+    Ok(())
 }
 
 fn order_forgotten() -> SqlError {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use columnar::{FileSummary, SettledDeletes};
+use columnar::{FileSummary, RowSet, SettledDeletes};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
@@ -23,7 +23,7 @@ use crate::{FileId, FileRecord, WriteSet};
 
 model::formats! {
     struct Move {
-        0 => left_behind: Option<Arc<RoaringBitmap>>,
+        0 => left_behind: Option<Arc<RowSet>>,
         1 => start: u64,
         2 => outputs: Arc<[(FileId, u32)]>,
         #[since(V2)] 3 => permutation: Option<Permutation>,
@@ -54,7 +54,7 @@ model::formats! {
         2 => removed: Option<CommitNumber>,
         3 => moved: Option<Box<Move>>,
         4 => settled: Option<Box<Settled>>,
-        5 => deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+        5 => deletes: Vec<(CommitNumber, Arc<RowSet>)>,
         #[since(V2)] 6 => successor: Option<Box<Successor>>,
     }
 
@@ -77,11 +77,11 @@ model::formats! {
         #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
     }
 
-    struct Successor { 0 => file: FileId, 1 => changed: Arc<RoaringBitmap> }
+    struct Successor { 0 => file: FileId, 1 => changed: Arc<RowSet> }
 
     struct TableWrites {
         0 => added: Vec<Arc<FileRecord>>,
-        1 => deleted: BTreeMap<FileId, RoaringBitmap>,
+        1 => deleted: BTreeMap<FileId, Arc<RowSet>>,
         2 => replaced: BTreeMap<FileId, Move>,
         3 => read_at: Option<CommitNumber>,
         #[since(V2)] 4 => patched: BTreeMap<FileId, Successor>,

@@ -11,17 +11,21 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
+use memory::PageFile;
 use model::version::FormatVersion;
-use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId, codec};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::WriteSet;
+use crate::long_records;
 use crate::manifest::Entry;
 use crate::write_set::LARGEST_WRITE_SET_BYTES;
 
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
 const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
+/// A longer record is written and read [in pieces](long_records).
+const LONG_RECORD_BYTES: usize = 1 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The cluster and the segment to which a copy's folder belongs.
@@ -69,13 +73,23 @@ pub(crate) struct End {
 
 impl End {
     pub fn write(&mut self, out: &mut impl io::Write, record: &Record) -> io::Result<()> {
-        let payload = codec::to_bytes(record)?;
-        let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
-        self.hash = xxh3_64_with_seed(&payload, self.hash);
+        let seed = self.hash;
+        let mut payload = Vec::new();
+        let (length, hash) = long_records::encode(record, seed, |piece| {
+            if payload.len() <= LONG_RECORD_BYTES {
+                payload.extend_from_slice(piece);
+            }
+            Ok(())
+        })?;
+        self.hash = hash;
         self.offset += FRAME_HEADER_BYTES + u64::from(length);
         out.write_all(&length.to_le_bytes())?;
         out.write_all(&self.hash.to_le_bytes())?;
-        out.write_all(&payload)
+        if payload.len() == length as usize {
+            return out.write_all(&payload);
+        }
+        let written = long_records::encode(record, seed, |piece| out.write_all(piece))?;
+        if written == (length, hash) { Ok(()) } else { Err(io::Error::other("a record changed while it was written")) }
     }
 }
 
@@ -102,15 +116,18 @@ impl Reader {
         Ok(Reader { length, input: BufReader::with_capacity(READ_BUFFER_BYTES, file), end: End::default() })
     }
 
-    /// Returns `None` at the first frame that is not sound.
-    pub fn next_record(&mut self) -> io::Result<Option<Record>> {
+    /// Returns `None` at the first frame that is not sound. The zones and bitmaps of a long record go to `pages`.
+    pub fn next_record(&mut self, pages: &Arc<PageFile>) -> io::Result<Option<Record>> {
         let start = self.end.offset;
         // The length is trusted with memory only after the hash has vouched for it.
         let Some(length) = self.skip_frame(&mut |_| {})? else { return Ok(None) };
         self.input.seek_relative(-i64::from(length))?;
-        let mut payload = vec![0; length as usize];
-        self.input.read_exact(&mut payload)?;
-        codec::from_bytes(&payload).map(Some).map_err(|error| {
+        let mut payload = (&mut self.input).take(length.into());
+        let record = match length as usize > LONG_RECORD_BYTES {
+            true => pages.page_decoded(|| long_records::decode(&mut payload))?,
+            false => long_records::decode_whole(Vec::new(), &mut payload)?,
+        };
+        record.map(Some).map_err(|error| {
             let fault = if error.refusal().is_some() { "cannot be read now" } else { "unknown to this build" };
             io::Error::other(format!("the record at byte {start} is intact, but {fault} ({error})"))
         })

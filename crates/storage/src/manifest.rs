@@ -3,16 +3,16 @@
 //! Each file knows the commits that added and removed it, and each batch of deleted rows the commit that deleted it.
 //! So a version of a table costs only its change, and a snapshot is a filter.
 //!
-//! Deletes that the horizon has passed are [`crate::settling`]'s to merge, and to move out of memory.
+//! Any bitmap may be on the disk, and nothing here reads one. Deletes that the horizon has passed are
+//! [`crate::settling`]'s to merge.
 //!
 //! Invariant: what the manifest shows is a function of the segment's chain and the horizon alone, so copies agree on it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use columnar::{Deleted, SettledDeletes, VisibleFile};
+use columnar::{Deleted, RowSet, SettledDeletes, VisibleFile};
 use model::{CommitNumber, StorageId, TxnId};
-use roaring::{MultiOps, RoaringBitmap};
 
 use crate::conflicts::Move;
 use crate::write_set::{Successor, TableWrites};
@@ -29,7 +29,7 @@ pub(crate) struct Entry {
     pub successor: Option<Box<Successor>>,
     pub settled: Option<Box<Settled>>,
     /// The deletes that are newer than `settled`, oldest first. No row appears in two of them.
-    pub deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+    pub deletes: Vec<(CommitNumber, Arc<RowSet>)>,
 }
 
 /// All of a file's deletes up to one that the horizon has passed.
@@ -41,23 +41,26 @@ pub(crate) struct Settled {
 
 impl Entry {
     pub fn live_rows(&self) -> u64 {
-        let recent: u64 = self.deletes.iter().map(|(_, rows)| rows.len()).sum();
+        let recent: u64 = self.deletes.iter().map(|(_, rows)| rows.count()).sum();
         let settled = self.settled.as_ref().map_or(0, |settled| settled.rows.count());
         u64::from(self.file.summary.rows).saturating_sub(settled + recent)
     }
 
-    pub fn deletes_through(&self, commit: CommitNumber) -> &[(CommitNumber, Arc<RoaringBitmap>)] {
+    pub fn deletes_through(&self, commit: CommitNumber) -> &[(CommitNumber, Arc<RowSet>)] {
         &self.deletes[..self.deletes.partition_point(|(deleted, _)| *deleted <= commit)]
+    }
+
+    /// Its bitmaps, but for the settled deletes.
+    pub fn row_sets(&self) -> impl Iterator<Item = &Arc<RowSet>> {
+        let left_behind = self.moved.iter().flat_map(|moved| &moved.left_behind);
+        let changed = self.successor.iter().map(|successor| &successor.changed);
+        self.deletes.iter().map(|(_, rows)| rows).chain(left_behind).chain(changed)
     }
 
     /// Returns the rows that are deleted as of `snapshot`. All settled deletes are included, so the answer is exact
     /// only if the snapshot is no older than the horizon.
     pub fn deleted_at(&self, snapshot: CommitNumber) -> Deleted {
-        let recent = match self.deletes_through(snapshot) {
-            [] => None,
-            [(_, only)] => Some(only.clone()),
-            several => Some(Arc::new(several.iter().map(|(_, rows)| &**rows).union())),
-        };
+        let recent = self.deletes_through(snapshot).iter().map(|(_, rows)| rows.clone()).collect();
         Deleted { settled: self.settled.as_ref().map(|settled| settled.rows.clone()), recent }
     }
 
@@ -210,7 +213,7 @@ impl Table {
         }
         for (file, rows) in &writes.deleted {
             let Some(entry) = self.position(*file).map(|position| &mut self.entries[position]) else { continue };
-            entry.deletes.push((commit, Arc::new(rows.clone())));
+            entry.deletes.push((commit, rows.clone()));
             if entry.live_rows() == 0 {
                 entry.removed = Some(commit);
             }

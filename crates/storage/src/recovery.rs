@@ -67,7 +67,7 @@ impl Recovered {
     pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Found> {
         let failed = |error| unreadable(path, error);
         let Some(mut reader) = open(path)? else { return Ok(Found::Nothing) };
-        match reader.next_record().map_err(failed)? {
+        match reader.next_record(pages).map_err(failed)? {
             Some(Record::Header { version, identity: found }) => check_header(path, version, found, identity)?,
             Some(_) => return Err(unreadable(path, "it does not begin with a header")),
             None => return Ok(Found::Damaged { prefix: None, sound_bytes: 0 }),
@@ -76,7 +76,7 @@ impl Recovered {
         let mut checkpoint_bytes = None;
         let mut last_horizon = CommitNumber(0);
         let mut settled_at = 0;
-        while let Some(record) = reader.next_record().map_err(failed)? {
+        while let Some(record) = reader.next_record(pages).map_err(failed)? {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
                 Record::Entry(storage, entry) => recovered.manifest.restore(storage, entry),
@@ -85,7 +85,11 @@ impl Recovered {
                     (recovered.manifest.applied, recovered.manifest.horizon) = (applied, horizon);
                     checkpoint_bytes = Some(reader.end.offset);
                 }
-                Record::Prepared(writes) => drop(recovered.prepared.insert(writes.txn, writes)),
+                Record::Prepared(writes) => {
+                    // It may never commit, and so never be settled.
+                    writes.place(pages);
+                    recovered.prepared.insert(writes.txn, writes);
+                }
                 Record::Committed { commit, txn, horizon } => {
                     last_horizon = horizon;
                     if commit <= recovered.applied() || !recovered.commit(commit, txn) {
@@ -145,7 +149,8 @@ pub fn watermark_in(folder: &Path, identity: Identity) -> Result<Option<Watermar
     let Some(mut reader) = open(&path)? else { return Ok(None) };
     let mut applied = CommitNumber(0);
     let mut newest = None;
-    while let Some(record) = reader.next_record().map_err(|error| unreadable(&path, error))? {
+    let pages = PageFile::new(folder.to_owned(), 0);
+    while let Some(record) = reader.next_record(&pages).map_err(|error| unreadable(&path, error))? {
         match record {
             Record::Header { version, identity: found } => check_header(&path, version, found, identity)?,
             Record::CheckpointEnd { applied: commit, last_txn, .. } => (applied, newest) = (commit, last_txn),

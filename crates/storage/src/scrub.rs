@@ -68,6 +68,7 @@ impl Store {
             let Some(entry) = self.entry(storage, id) else { continue };
             entry.file.summary.columns()?;
             entry.deleted_at(entry.added).load()?;
+            entry.row_sets().try_for_each(|rows| rows.load().map(drop))?;
             for file in entry.file.parts().filter(|file| file.inline.is_none() && self.files().has(file)) {
                 self.files().scrub(file, pace);
             }

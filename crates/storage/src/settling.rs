@@ -1,8 +1,8 @@
 //! Moves out of memory the two parts of a manifest that could outgrow it: zones, and deleted rows.
 //!
 //! A file's summary has a zone for each column, and its deletes can come to a bit for each row. Both are [`Pageable`].
-//! Deletes are first *settled*: those that the horizon has passed are the same to every snapshot, so they become one
-//! bitmap. What is left in memory for each file is some hundreds of bytes, whatever its width and its history.
+//! Deletes that the horizon has passed are the same to every snapshot, so they are *settled*: they become one bitmap.
+//! What is left in memory is some hundreds of bytes for each file, and a hundred for each delete that is not settled.
 //!
 //! Invariant: settling changes nothing that any snapshot sees, and uses the disk only while it holds no lock.
 //!
@@ -17,7 +17,7 @@ use model::{CommitNumber, Result, StorageId};
 use crate::FileId;
 use crate::manifest::{Entry, Manifest, Settled};
 
-/// What a copy's zones and settled deletes may take in memory: enough for 150 GB of a table of twenty columns.
+/// What a copy's zones and deletes may take in memory: enough for 150 GB of a table of twenty columns.
 pub(crate) const BUDGET_BYTES: usize = 2 << 20;
 
 /// The entries that need attention, as they were at one moment.
@@ -31,6 +31,7 @@ impl Unsettled {
         let needs_attention = |entry: &&Entry| {
             !entry.file.summary.is_placed()
                 || !entry.deletes_through(manifest.horizon).is_empty()
+                || !entry.row_sets().all(|rows| rows.is_placed())
                 || entry.settled.as_ref().is_some_and(|settled| !settled.rows.is_placed())
         };
         let of_table = |storage| {
@@ -50,6 +51,8 @@ impl Unsettled {
             } else if let Some(settled) = &entry.settled {
                 settled.rows.place(pages);
             }
+            let just_settled = entry.deletes_through(self.horizon).len();
+            entry.row_sets().skip(just_settled).for_each(|rows| rows.place(pages));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use columnar::{Deleted, FileSummary, VisibleFile};
+use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
 use model::{OwnWrites, Result, SegmentStamp, Since, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -81,15 +81,16 @@ impl Statement {
         let own = self.own()?;
         let mut statements = own.earlier.clone();
         statements.remove_range(..first.0);
-        let mut tables = self.with_transaction(|work, _| work.writes_of(&statements, |table| table == storage))?;
-        let mut older_rows = tables.remove(&storage).unwrap_or_default().older_rows_of_new_files(own.txn);
-        let narrow = |(id, file): (&FileId, &VisibleFile)| {
-            let older = older_rows.remove(id)?;
+        let writes = self.writes_of(&statements, storage)?.unwrap_or_default();
+        let mut older_rows = writes.older_rows_of_new_files(own.txn, self.store.pages())?;
+        let narrow = |(file, older): (&VisibleFile, Arc<RowSet>)| {
             let mut file = file.clone();
-            file.deleted.add(older);
-            Some(file)
+            file.deleted.recent.push(older);
+            // The older rows may include deleted ones.
+            file.deleted.recent = vec![RowSet::union(&file.deleted.recent, self.store.pages())?];
+            Ok(file)
         };
-        Ok(listed.filter_map(narrow).collect())
+        listed.filter_map(|(id, file)| Some((file, older_rows.remove(id)?))).map(narrow).collect()
     }
 
     /// The rows that this statement has deleted so far, by their file's position in [`Statement::files`].
@@ -98,10 +99,15 @@ impl Statement {
             return Ok(BTreeMap::new());
         };
         let ids = self.listing(storage)?.ids;
-        Ok((0..).zip(ids.iter()).filter_map(|(position, id)| Some((position, deleted.remove(id)?))).collect())
+        let by_position = (0..).zip(ids.iter()).filter_map(|(position, id)| Some((position, deleted.remove(id)?)));
+        by_position.map(|(position, rows)| Ok((position, Arc::unwrap_or_clone(rows.load()?)))).collect()
     }
 
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
+        // Compaction and bundling lead to fewer files.
+        if matches!(*self.purpose.lock(), Purpose::NewRows) {
+            self.store.admit_file()?;
+        }
         let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
     }
@@ -109,8 +115,9 @@ impl Statement {
     /// Deletes rows, by their file's position in [`Statement::files`].
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
+        self.store.admit_deletes(rows.len())?;
         let mut writes = self.writes.lock();
-        for (position, rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
+        for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));
             let file = file.ok_or_else(|| SqlError::internal("a deleted row is not in the table"))?;
             if file.deleted.load()?.is_some_and(|deleted| !deleted.is_disjoint(&rows)) {
@@ -118,9 +125,12 @@ impl Statement {
             }
             let table = writes.entry(storage).or_default();
             table.read_at = Some(self.stamp.snapshot);
-            let deleted = table.deleted.entry(ids[position as usize]).or_default();
-            *deleted |= rows;
-            deleted.optimize();
+            let id = ids[position as usize];
+            if let Some(earlier) = table.deleted.get(&id) {
+                rows |= &*earlier.load()?;
+            }
+            rows.optimize();
+            table.deleted.insert(id, RowSet::placed(rows, self.store.pages()));
         }
         Ok(())
     }
@@ -171,7 +181,7 @@ impl Statement {
                 let permutation = permutation.map(|ranks| ranks.finish(rows, self.store.permutations())).transpose()?;
                 let writes = tables.entry(storage).or_default();
                 writes.read_at = Some(self.stamp.snapshot);
-                writes.replaced = Move::plan(&inputs, &writes.added, permutation.as_ref())?;
+                writes.replaced = Move::plan(&inputs, &writes.added, permutation.as_ref(), self.store.pages())?;
             }
             Purpose::Bundling(crowd) => {
                 let me = self.own()?.current;
@@ -180,15 +190,21 @@ impl Statement {
             }
         }
         let current = self.own()?.current;
-        self.with_transaction(|transaction, manifest| {
-            // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
-            // statement instead of the commit, as they do in PostgreSQL.
-            for (storage, writes) in &tables {
-                conflicts::check(&|file| manifest.entry(*storage, file).cloned(), writes)?;
-            }
-            transaction.add(current, tables)?;
-            Ok(true)
-        })
+        // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
+        // statement instead of the commit, as they do in PostgreSQL.
+        let check = |(storage, writes): (&StorageId, _)| {
+            conflicts::check(&|file| self.store.entry(*storage, file), writes, self.store.pages())
+        };
+        let checked = tables.iter().try_for_each(check);
+        // If the tenure has ended, that is the error to report, since the statement can be run again.
+        self.with_transaction(|transaction, _| checked.and_then(|()| transaction.add(current, tables)))?;
+        Ok(true)
+    }
+
+    /// What some of the transaction's earlier statements did to one table. May use the disk.
+    fn writes_of(&self, statements: &RoaringBitmap, storage: StorageId) -> Result<Option<TableWrites>> {
+        let counted = self.with_transaction(|work, _| work.counting(statements))?;
+        Ok(counted.writes(|table| table == storage, self.store.pages())?.remove(&storage))
     }
 
     fn admit_inline(&self, bytes: usize) -> bool {
@@ -229,11 +245,10 @@ impl Statement {
             return Ok(listing.clone());
         }
         let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
-        if let Some(own) = &self.stamp.own {
-            let mut tables = self.with_transaction(|work, _| work.writes_of(&own.earlier, |table| table == storage))?;
-            if let Some(earlier) = tables.remove(&storage) {
-                listing = self.overlay(&listing, self.following_moves(storage, &listing, earlier)?)?;
-            }
+        if let Some(own) = &self.stamp.own
+            && let Some(earlier) = self.writes_of(&own.earlier, storage)?
+        {
+            listing = self.overlay(&listing, self.following_moves(storage, &listing, earlier)?)?;
         }
         listings.insert(storage, listing.clone());
         Ok(listing)
@@ -244,7 +259,7 @@ impl Statement {
     fn following_moves(&self, storage: StorageId, committed: &Listing, mut own: TableWrites) -> Result<TableWrites> {
         let listed = committed.ids.iter().copied().chain(own.added.iter().map(|file| file.id));
         if !own.deleted.is_empty() && listed.filter(|id| own.deleted.contains_key(id)).count() < own.deleted.len() {
-            conflicts::reconcile(&|file| self.store.entry(storage, file), &mut own)?;
+            conflicts::reconcile(&|file| self.store.entry(storage, file), &mut own, self.store.pages())?;
         }
         Ok(own)
     }
@@ -254,9 +269,8 @@ impl Statement {
         let mut files: Vec<_> =
             committed.files.iter().cloned().chain(own.added.iter().map(|file| self.view(file))).collect();
         for (file, id) in files.iter_mut().zip(ids.iter()) {
-            if let Some(rows) = own.deleted.remove(id) {
-                file.deleted.add(rows);
-            }
+            let Some(rows) = own.deleted.remove(id) else { continue };
+            file.deleted.recent.push(rows);
         }
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.
@@ -301,24 +315,25 @@ impl FileBuilder {
         let mut deleted = files[position as usize].deleted.load()?.map(Arc::unwrap_or_clone).unwrap_or_default();
         // An earlier part of the statement, such as MERGE's DELETE, may have taken other rows from the file.
         if let Some(rows) = statement.writes.lock().get(&storage).and_then(|table| table.deleted.get(&old.id)) {
-            deleted |= rows - &changed;
+            deleted |= &*rows.load()? - &changed;
         }
         let mut live = RoaringBitmap::new();
         live.insert_range(0..summary.rows);
         let record = self.publish(summary, Some(base))?;
         statement.delete(storage, [(position, live - &deleted)].into())?;
-        changed.optimize();
+        let pages = statement.store.pages();
         let mut writes = statement.writes.lock();
         let table = writes.entry(storage).or_default();
-        table.deleted.extend((!deleted.is_empty()).then_some((record.id, deleted)));
+        table.deleted.extend((!deleted.is_empty()).then(|| (record.id, RowSet::placed(deleted, pages))));
         // Without runs, an UPDATE of a whole table would put a bit for each of its rows in memory and in the log.
         changed.optimize();
-        table.patched.insert(old.id, Successor { file: record.id, changed: Arc::new(changed) });
+        table.patched.insert(old.id, Successor { file: record.id, changed: RowSet::placed(changed, pages) });
         Ok(record)
     }
 
     fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
+        summary.place(self.statement.store.pages());
         let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;

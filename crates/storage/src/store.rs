@@ -27,6 +27,7 @@ use tokio::sync::watch;
 
 use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
+use crate::footprint::Footprint;
 use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
@@ -40,6 +41,11 @@ use crate::{
 };
 
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
+/// A refresh spoils the reads that are under way, so a long log is left alone until even a slow reader can have had it.
+const SLOW_READER_BYTES_A_SECOND: u64 = 512 << 10;
+/// Nothing logs a rollback, so a replay holds every write set that was rolled back since the checkpoint. The log is
+/// rewritten once those would take this much memory.
+const MOST_ROLLED_BACK_BYTES: usize = 8 << 20;
 
 pub struct Store {
     identity: Identity,
@@ -73,6 +79,10 @@ struct State {
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
+    /// What the write sets that were rolled back since the last checkpoint would take in a replay.
+    rolled_back_bytes: usize,
+    footprint: Footprint,
+    footprint_limit_bytes: usize,
     last_census: Option<LastCensus>,
 }
 
@@ -116,6 +126,8 @@ impl Store {
         let (log, task) = LogWriter::open(&log_path, from, logged.applied(), files.clone(), settings.short_tail_bytes)?;
         let open = OpenTransactions::default();
         let state = State {
+            footprint: Footprint::of(&logged.manifest),
+            footprint_limit_bytes: usize::MAX,
             logged,
             log,
             tenure: None,
@@ -123,6 +135,7 @@ impl Store {
             open,
             sweep: 0,
             inline_bytes: 0,
+            rolled_back_bytes: 0,
             last_census: None,
             last_rewrite_job: 0,
             log_repair_job: 0,
@@ -144,6 +157,11 @@ impl Store {
             state: Mutex::new(state),
         };
         Ok((Arc::new(store), task))
+    }
+
+    /// From now on, refuses the statements that would leave a process of this size without room for queries.
+    pub fn keep_within(&self, memory_cap_bytes: usize) {
+        self.state.lock().footprint_limit_bytes = Footprint::limit_within(memory_cap_bytes);
     }
 
     pub fn identity(&self) -> Identity {
@@ -235,10 +253,11 @@ impl Store {
             return Ok(prepared);
         }
         let work = state.work.get(&txn).ok_or_else(work_lost)?;
-        let mut tables = work.writes_of(statements, |_| true)?;
+        let counted = work.counting(statements)?;
         drop(state);
+        let mut tables = counted.writes(|_| true, &self.pages)?;
         for (storage, writes) in &mut tables {
-            conflicts::reconcile(&|file| self.entry(*storage, file), writes)?;
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
         writes.check_size()?;
@@ -260,6 +279,16 @@ impl Store {
     /// Whether a transaction's unprepared work deletes or moves any row.
     pub fn changes_rows(&self, txn: TxnId) -> bool {
         self.state.lock().work.get(&txn).is_some_and(Transaction::changes_rows)
+    }
+
+    /// Lets the zones and bitmaps of a primary's write set leave memory. May write to the disk.
+    pub fn place_prepared(&self, writes: &WriteSet) {
+        writes.place(&self.pages);
+    }
+
+    /// The same for a primary's changes.
+    pub fn place_work(&self, update: &WorkUpdate) {
+        update.changes.iter().for_each(|(_, change)| change.place(&self.pages));
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -367,6 +396,17 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
+    pub(crate) fn admit_file(&self) -> Result<()> {
+        let state = &mut *self.state.lock();
+        state.footprint.admit_file(state.footprint_limit_bytes)
+    }
+
+    /// For one statement's deletes from so many files.
+    pub(crate) fn admit_deletes(&self, files: usize) -> Result<()> {
+        let state = &mut *self.state.lock();
+        state.footprint.admit_deletes(files, state.footprint_limit_bytes)
+    }
+
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {
         let mut state = self.state.lock();
         let fits = state.inline_bytes + bytes <= self.inline_budget_bytes;
@@ -381,7 +421,9 @@ impl Store {
     /// been damaged under this process. It does so rarely, so that two readers cannot keep spoiling each other's reads.
     pub fn refresh_log(&self) {
         let mut state = self.state.lock();
-        if state.refreshed_at.is_none_or(|at| at.elapsed() >= REFRESH_AT_MOST_EVERY) && !self.is_rewriting(&state) {
+        let log_bytes = self.progress.borrow().flushed.1.offset;
+        let pause = REFRESH_AT_MOST_EVERY.max(Duration::from_secs(log_bytes / SLOW_READER_BYTES_A_SECOND));
+        if state.refreshed_at.is_none_or(|at| at.elapsed() >= pause) && !self.is_rewriting(&state) {
             state.refreshed_at = Some(Instant::now());
             state.rewrite_log(self.identity);
         }
@@ -441,7 +483,9 @@ impl Store {
             .settle(&self.pages, |storage, file, rows| self.state.lock().logged.manifest.settle(storage, file, rows))?;
         let mut state = self.state.lock();
         state.inline_bytes = state.count_inline_bytes();
-        if !self.is_rewriting(&state) && self.progress.borrow().is_due_for_rewrite {
+        state.footprint = state.count_footprint();
+        let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MOST_ROLLED_BACK_BYTES;
+        if is_due && !self.is_rewriting(&state) {
             state.rewrite_log(self.identity);
         }
         Ok(())
@@ -587,7 +631,9 @@ impl CommitStore for &Store {
 
     fn discard_ended(&mut self, open: &OpenTransactions) {
         let mut state = self.state.lock();
-        state.logged.prepared.retain(|txn, _| !open.has_ended(*txn));
+        let rolled_back = state.logged.prepared.extract_if(.., |txn, _| open.has_ended(*txn));
+        let bytes: usize = rolled_back.map(|(_, writes)| writes.resident_bytes()).sum();
+        state.rolled_back_bytes += bytes;
         state.work.retain(|txn, _| !open.has_ended(*txn));
         state.open.clone_from(open);
     }
@@ -626,6 +672,13 @@ impl State {
     fn rewrite_log(&mut self, identity: Identity) {
         self.log.queue(Work::Rewrite(self.logged.checkpoint(identity)), self.logged.applied());
         self.last_rewrite_job = self.log.jobs_queued;
+        self.rolled_back_bytes = 0;
+    }
+
+    fn count_footprint(&self) -> Footprint {
+        let mut footprint = Footprint::of(&self.logged.manifest);
+        self.work.values().for_each(|work| work.add_to(&mut footprint));
+        footprint
     }
 
     fn count_inline_bytes(&self) -> usize {

@@ -12,12 +12,15 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use columnar::RowSet;
+use memory::PageFile;
 use model::{Epoch, Result, SqlError, SqlState, StatementNumber, StorageId, TxnId, codec};
 use protocol::{Reception, WorkPosition};
 use roaring::RoaringBitmap;
 
 use crate::FileRecord;
 use crate::conflicts::rows_at;
+use crate::footprint::Footprint;
 use crate::write_set::{LARGEST_WRITE_SET_BYTES, TableWrites};
 
 /// Bundling is considered each time that this many more statements have finished.
@@ -74,7 +77,21 @@ pub(crate) struct Transaction {
     followed: Option<Epoch>,
 }
 
+/// The changes that bear on some of a transaction's statements, as they were at one moment.
+pub(crate) struct Counted<'a> {
+    statements: &'a RoaringBitmap,
+    changes: Vec<Arc<Change>>,
+}
+
 impl Change {
+    /// Lets its zones and bitmaps leave memory. May write to the disk.
+    pub fn place(&self, pages: &Arc<PageFile>) {
+        match self {
+            Change::Statement { tables, .. } => tables.iter().for_each(|(_, writes)| writes.place(pages)),
+            Change::Bundle(bundle) => bundle.files.iter().for_each(|file| file.summary.place(pages)),
+        }
+    }
+
     fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         let (bundled, tables) = match self {
             Change::Statement { tables, .. } => (&[][..], &tables[..]),
@@ -106,6 +123,10 @@ impl WorkUpdate {
 impl Transaction {
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         self.changes.values().flat_map(|change| change.files())
+    }
+
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        self.unbundled().flat_map(|(_, tables)| tables).for_each(|(_, writes)| footprint.add_writes(writes));
     }
 
     pub fn last_change(&self) -> u64 {
@@ -167,12 +188,6 @@ impl Transaction {
         })
     }
 
-    fn bundles(&self) -> impl Iterator<Item = &Bundle> {
-        self.changes
-            .values()
-            .filter_map(|change| if let Change::Bundle(bundle) = &**change { Some(bundle) } else { None })
-    }
-
     pub fn changes_rows(&self) -> bool {
         self.unbundled().flat_map(|(_, tables)| tables).any(|(_, writes)| writes.changes_rows())
     }
@@ -193,31 +208,14 @@ impl Transaction {
         Ok(())
     }
 
-    /// What exactly these statements did, together, to the tables that are wanted.
-    pub fn writes_of(
-        &self,
-        statements: &RoaringBitmap,
-        is_wanted: impl Fn(StorageId) -> bool,
-    ) -> Result<BTreeMap<StorageId, TableWrites>> {
+    /// Fails if any of the statements is missing.
+    pub fn counting<'a>(&self, statements: &'a RoaringBitmap) -> Result<Counted<'a>> {
         self.require(statements)?;
-        let mut tables = BTreeMap::<_, TableWrites>::new();
-        for bundle in self.bundles().filter(|bundle| is_wanted(bundle.storage)) {
-            tables.entry(bundle.storage).or_default().extend(&bundle.writes_of(statements));
-        }
-        let mut counted: Vec<_> = self.unbundled().filter(|(statement, _)| statements.contains(*statement)).collect();
-        // The rounds of a load overlap, and may finish out of order.
-        counted.sort_by_key(|(statement, _)| *statement);
-        for (storage, writes) in
-            counted.into_iter().flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage))
-        {
-            tables.entry(*storage).or_default().extend(writes);
-        }
-        // A table whose creation was rolled back must not reach the manifest.
-        tables.retain(|_, writes| {
-            writes.drop_emptied_files();
-            !writes.is_empty()
-        });
-        Ok(tables)
+        let counts = |change: &&Arc<Change>| match &***change {
+            Change::Statement { number, .. } => statements.contains(*number),
+            Change::Bundle(_) => true,
+        };
+        Ok(Counted { statements, changes: self.changes.values().filter(counts).cloned().collect() })
     }
 
     /// The largest set of statements that could be bundled, if it is time to look.
@@ -261,6 +259,44 @@ impl Transaction {
     }
 }
 
+impl Counted<'_> {
+    /// What exactly the statements did, together, to the tables that are wanted. May use the disk.
+    pub fn writes(
+        &self,
+        is_wanted: impl Fn(StorageId) -> bool,
+        pages: &Arc<PageFile>,
+    ) -> Result<BTreeMap<StorageId, TableWrites>> {
+        let mut bundled = Vec::new();
+        let mut unbundled = Vec::new();
+        for change in &self.changes {
+            match &**change {
+                Change::Bundle(bundle) if is_wanted(bundle.storage) => {
+                    bundled.push((bundle.storage, bundle.writes_of(self.statements)));
+                }
+                Change::Bundle(_) => {}
+                Change::Statement { number, tables } => unbundled.push((*number, tables)),
+            }
+        }
+        // The rounds of a load overlap, and may finish out of order.
+        unbundled.sort_by_key(|(statement, _)| *statement);
+        let unbundled = unbundled.into_iter().flat_map(|(_, tables)| tables).filter(|(storage, _)| is_wanted(*storage));
+        let mut by_table = BTreeMap::<_, Vec<_>>::new();
+        for (storage, writes) in bundled.iter().chain(unbundled) {
+            by_table.entry(*storage).or_default().push(writes);
+        }
+        let mut tables = BTreeMap::new();
+        for (storage, in_order) in by_table {
+            let mut writes = TableWrites::combine(&in_order, pages)?;
+            writes.drop_emptied_files();
+            // A table whose creation was rolled back must not reach the manifest.
+            if !writes.is_empty() {
+                tables.insert(storage, writes);
+            }
+        }
+        Ok(tables)
+    }
+}
+
 impl Bundle {
     fn writes_of(&self, counted: &RoaringBitmap) -> TableWrites {
         let mut uncounted = Vec::new();
@@ -272,6 +308,7 @@ impl Bundle {
         }
         let files: Vec<_> = self.files.iter().map(|file| (file.id, file.summary.rows)).collect();
         let deleted = rows_at(&files, uncounted.into_iter().flatten());
+        let deleted = deleted.into_iter().map(|(file, rows)| (file, RowSet::new(rows))).collect();
         TableWrites { added: self.files.clone(), deleted, ..TableWrites::default() }
     }
 }

@@ -8,13 +8,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use columnar::FileSummary;
+use columnar::{FileSummary, RowSet};
+use memory::PageFile;
 use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conflicts::Move;
+use crate::footprint::Footprint;
 
 pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
@@ -70,14 +72,14 @@ impl FileRecord {
 #[derive(Clone, Debug)]
 pub(crate) struct Successor {
     pub file: FileId,
-    pub changed: Arc<RoaringBitmap>,
+    pub changed: Arc<RowSet>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TableWrites {
     pub added: Vec<Arc<FileRecord>>,
     /// May name files in `added`.
-    pub deleted: BTreeMap<FileId, RoaringBitmap>,
+    pub deleted: BTreeMap<FileId, Arc<RowSet>>,
     /// For compaction: the files whose rows, and whose place in the table's order, `added` takes.
     pub replaced: BTreeMap<FileId, Move>,
     pub patched: BTreeMap<FileId, Successor>,
@@ -95,38 +97,55 @@ impl TableWrites {
         !self.deleted.is_empty() || !self.replaced.is_empty()
     }
 
-    pub fn extend(&mut self, later: &TableWrites) {
-        self.read_at = self.read_at.into_iter().chain(later.read_at).min();
-        self.added.extend_from_slice(&later.added);
-        self.replaced.extend(later.replaced.clone());
-        let patched = self.patched.iter().filter(|_| !later.patched.is_empty());
-        let earlier: BTreeMap<_, _> = patched.map(|(first, successor)| (successor.file, *first)).collect();
-        for (file, next) in &later.patched {
-            match earlier.get(file).and_then(|first| self.patched.get_mut(first)) {
-                Some(successor) => {
-                    successor.file = next.file;
-                    *Arc::make_mut(&mut successor.changed) |= &*next.changed;
-                }
-                None => drop(self.patched.insert(*file, next.clone())),
+    /// Lets its zones and bitmaps leave memory. May write to the disk.
+    pub fn place(&self, pages: &Arc<PageFile>) {
+        self.added.iter().flat_map(FileRecord::parts).for_each(|file| file.summary.place(pages));
+        let left_behind = self.replaced.values().flat_map(|moved| &moved.left_behind);
+        let changed = self.patched.values().map(|successor| &successor.changed);
+        self.deleted.values().chain(left_behind).chain(changed).for_each(|rows| rows.place(pages));
+    }
+
+    /// What these did together, one after the other. It may use the disk, and loads one file's bitmaps at a time.
+    pub fn combine(in_order: &[&TableWrites], pages: &Arc<PageFile>) -> Result<TableWrites> {
+        let mut all = TableWrites::default();
+        let mut deleted = BTreeMap::<FileId, Vec<_>>::new();
+        // By the last successor: the file that was patched first, and the rows that each patch changed.
+        let mut patches = BTreeMap::<FileId, (FileId, Vec<_>)>::new();
+        for writes in in_order {
+            all.read_at = all.read_at.into_iter().chain(writes.read_at).min();
+            all.added.extend_from_slice(&writes.added);
+            all.replaced.extend(writes.replaced.clone());
+            for (file, next) in &writes.patched {
+                let (first, mut changed) = patches.remove(file).unwrap_or((*file, Vec::new()));
+                changed.push(next.changed.clone());
+                patches.insert(next.file, (first, changed));
+            }
+            for (file, rows) in &writes.deleted {
+                deleted.entry(*file).or_default().push(rows.clone());
             }
         }
-        for (file, rows) in &later.deleted {
-            *self.deleted.entry(*file).or_default() |= rows;
+        for (file, parts) in deleted {
+            all.deleted.insert(file, RowSet::union(&parts, pages)?);
         }
+        for (file, (first, changed)) in patches {
+            all.patched.insert(first, Successor { file, changed: RowSet::union(&changed, pages)? });
+        }
+        Ok(all)
     }
 
     /// For each file that these writes of `txn` added, the rows that they did not write themselves: those of other
     /// statements in a bundle, and those that a patch of a committed file left as they were.
-    pub fn older_rows_of_new_files(mut self, txn: TxnId) -> BTreeMap<FileId, RoaringBitmap> {
+    pub fn older_rows_of_new_files(&self, txn: TxnId, pages: &Arc<PageFile>) -> Result<BTreeMap<FileId, Arc<RowSet>>> {
         let of_committed = self.patched.iter().filter(|(old, _)| old.txn != txn);
         let changed: BTreeMap<_, _> = of_committed.map(|(_, successor)| (successor.file, &successor.changed)).collect();
         let older_rows = |file: &Arc<FileRecord>| {
-            let mut rows = self.deleted.remove(&file.id).unwrap_or_default();
-            if let Some(changed) = changed.get(&file.id) {
-                rows.insert_range(0..file.summary.rows);
-                rows -= &***changed;
-            }
-            (file.id, rows)
+            let Some(changed) = changed.get(&file.id) else {
+                let deleted = self.deleted.get(&file.id).cloned();
+                return Ok((file.id, deleted.unwrap_or_else(|| RowSet::new(RoaringBitmap::new()))));
+            };
+            let mut rows = RoaringBitmap::new();
+            rows.insert_range(0..file.summary.rows);
+            Ok((file.id, RowSet::placed(rows - &*changed.load()?, pages)))
         };
         self.added.iter().map(older_rows).collect()
     }
@@ -134,7 +153,8 @@ impl TableWrites {
     /// Leaves out the files that were both written and emptied.
     pub fn drop_emptied_files(&mut self) {
         self.added.retain(|file| {
-            let is_emptied = self.deleted.get(&file.id).is_some_and(|rows| rows.len() == u64::from(file.summary.rows));
+            let is_emptied =
+                self.deleted.get(&file.id).is_some_and(|rows| rows.count() == u64::from(file.summary.rows));
             if is_emptied {
                 self.deleted.remove(&file.id);
             }
@@ -166,6 +186,19 @@ impl WriteSet {
     pub fn digest(&self) -> Result<WriteSetDigest> {
         let bytes = codec::to_bytes(&WriteSet { label: None, ..self.clone() });
         Ok(WriteSetDigest(xxh3_64(&bytes.map_err(|error| error.into_sql_error("cannot encode a write set"))?)))
+    }
+
+    /// Lets its zones and bitmaps leave memory. May write to the disk.
+    pub(crate) fn place(&self, pages: &Arc<PageFile>) {
+        self.tables.values().for_each(|writes| writes.place(pages));
+    }
+
+    /// Estimates the memory that it takes once it is placed.
+    pub(crate) fn resident_bytes(&self) -> usize {
+        let inline: usize = self.files().filter_map(|file| file.inline.as_ref()).map(Bytes::len).sum();
+        let mut footprint = Footprint::default();
+        self.tables.values().for_each(|writes| footprint.add_writes(writes));
+        inline + footprint.bytes()
     }
 
     /// Its new files, and the bases of those that are patches.

@@ -299,8 +299,8 @@ impl Scan {
 
     fn deleted_in(&self, file: usize) -> Result<Option<Arc<RoaringBitmap>>> {
         let deleted = &self.files[file].deleted;
-        if deleted.settled.is_none() {
-            return deleted.load();
+        if deleted.is_empty() {
+            return Ok(None);
         }
         let mut last = self.last_deletes.lock();
         let loaded = match last.take().filter(|loaded| loaded.file == file) {

@@ -12,6 +12,7 @@ mod dictionary;
 mod membership;
 mod sharing;
 mod system_function;
+mod underflow;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -326,6 +327,9 @@ impl Compiler<'_> {
 
     fn compile(&self, expr: &Expr) -> Result<Node> {
         let mut node = self.compile_unshared(expr)?;
+        if underflow::hides_far_places(expr) {
+            node.let_operands_underflow();
+        }
         if let Some(number) = self.repeated.number_of(expr) {
             self.clock.rules.record(Rule::CommonSubexpressions);
             node.shared_as = Some(number);

@@ -13,6 +13,7 @@ use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
+use crate::numeric::underflow;
 use crate::time::zone::Zone;
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
@@ -22,6 +23,8 @@ pub struct Call {
     pub argument_types: Vec<Type>,
     pub ty: Type,
     pub clock: Clock,
+    /// Whether the far places of its result cannot be seen, as under `round(x, 2)`, so that it may lose them.
+    pub may_underflow: bool,
     is_literal: Vec<bool>,
     compiled: OnceLock<Cache>,
 }
@@ -60,7 +63,17 @@ impl Call {
     pub fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
         let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
         let argument_types = args.iter().map(Expr::ty).collect();
-        Self { overload, argument_types, ty, clock: clock.clone(), is_literal, compiled: OnceLock::new() }
+        let clock = clock.clone();
+        Self { overload, argument_types, ty, clock, may_underflow: false, is_literal, compiled: OnceLock::new() }
+    }
+
+    /// Fails if the result has lost its digits for being so small, and that could be seen.
+    #[inline]
+    pub fn check_underflow(&self, result: Numeric, is_exact: impl FnOnce() -> bool) -> Result<Numeric> {
+        if underflow::is_tiny(result) && !self.may_underflow && !is_exact() {
+            return Err(underflow::error());
+        }
+        Ok(result)
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {

@@ -13,7 +13,7 @@ use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
 use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
-use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
+use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round, underflow};
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View};
 use crate::vector::loops::{array_of, either_null, map, values, zip};
@@ -29,22 +29,23 @@ pub const FUNCTIONS: &[Overload] = &[
         .refined(sum_type)
         .kernel(|call, args| add(call, args, -1))
         .infallible_if(has_room),
-    function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(r.numeric(0), r.numeric(1))?))
+    function("*", &[Numeric, Numeric], Numeric, |r| ok(times(r.call, r.numeric(0), r.numeric(1))?))
         .means(Meaning::NumericProduct)
         .refined(product_type)
         .kernel(multiply)
         .infallible_if(has_room),
-    function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
+    function("/", &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, r.numeric(0), r.numeric(1))?))
         .kernel(divide_all)
         .infallible_if(divides_by_one_or_more),
-    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
+    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, r.numeric(0), r.numeric(1))?))
         .kernel(means)
         .means(Meaning::Average)
         .infallible(),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
         .kernel(|call, args| by_pairs(call, args, numeric::remainder))
-        .means(Meaning::Remainder),
+        .means(Meaning::Remainder)
+        .infallible_if(|args, ty| ty == Numeric && matches!(args[1], Expr::Literal(Value::Int(1..), _))),
     function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
     function("+", &[Numeric], Numeric, |r| ok(r.numeric(0)))
@@ -89,12 +90,25 @@ pub const FUNCTIONS: &[Overload] = &[
     function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
 ];
 
+#[inline(always)]
+fn times(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
+    let product = numeric::multiply(a, b)?;
+    call.check_underflow(product, || underflow::is_product(a, b, product))
+}
+
+#[inline]
+fn divide(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
+    let quotient = numeric::divide(a, b)?;
+    call.check_underflow(quotient, || underflow::is_product(quotient, b, a))
+}
+
 /// A precision below the cap was derived to hold any result.
 fn has_room(_: &[Expr], result: Type) -> bool {
     matches!(result, Decimal { precision, .. } if precision < Type::MAX_PRECISION)
 }
 
-/// The quotient is then no larger than the dividend, and digits that do not fit are rounded away.
+/// The quotient is then no larger than the dividend, and digits that do not fit are rounded away. It is taken not to
+/// underflow, since PostgreSQL's does not.
 fn divides_by_one_or_more(args: &[Expr], _: Type) -> bool {
     match &args[1] {
         Expr::Literal(Value::Numeric(divisor), _) => divisor.mantissa >= 10i128.pow(divisor.scale.into()),
@@ -183,7 +197,7 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     };
     let quotients = narrow(0).zip(narrow(1)).and_then(|((a, a_scale), (b, b_scale))| {
         zip(&a, &b, |a: i64, b: i64| {
-            let quotient = numeric::divide_narrow((a, a_scale), (b, b_scale));
+            let quotient = numeric::divide_narrow((a, a_scale), (b, b_scale)).filter(|it| !underflow::is_tiny(*it));
             quotient.map_or((i256::ZERO, true), |quotient| (quotient.pack(), false))
         })
     });
@@ -191,7 +205,7 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     quotients.or_else(|| {
         by_pairs(call, args, |a, b| {
             let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));
-            quotient.map_or_else(|| numeric::divide(a, b), Ok)
+            quotient.filter(|it| !underflow::is_tiny(*it)).map_or_else(|| divide(call, a, b), Ok)
         })
     })
 }
@@ -204,7 +218,7 @@ fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         let position = (sum.mantissa ^ count.mantissa) as usize % recent.len();
         match &mut recent[position] {
             Some((known, mean)) if *known == operands => Ok(*mean),
-            slot => Ok(slot.insert((operands, numeric::divide(sum, count)?)).1),
+            slot => Ok(slot.insert((operands, divide(call, sum, count)?)).1),
         }
     })
 }
@@ -303,6 +317,6 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             };
             zip(&widened(0)?, &widened(1)?, |a, b| product(a, b).map_or((0, true), |product| (product, false)))
         }
-        _ => by_pairs(call, args, numeric::multiply),
+        _ => by_pairs(call, args, |a, b| times(call, a, b)),
     }
 }

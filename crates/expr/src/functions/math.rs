@@ -46,11 +46,23 @@ pub const FUNCTIONS: &[Overload] = &[
     function("^ power pow", &[Float8, Float8], Float8, power).kernel(powers),
     function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
     function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(r.numeric(0))?)),
-    function("exp", &[Numeric], Numeric, |r| ok(transcendental::exp(r.numeric(0))?)),
-    function("ln", &[Numeric], Numeric, |r| ok(transcendental::ln(r.numeric(0))?)),
-    function("log log10", &[Numeric], Numeric, |r| ok(transcendental::log(from_int(10), r.numeric(0))?)),
-    function("log", &[Numeric, Numeric], Numeric, |r| ok(transcendental::log(r.numeric(0), r.numeric(1))?)),
-    function("^ power pow", &[Numeric, Numeric], Numeric, |r| ok(transcendental::power(r.numeric(0), r.numeric(1))?)),
+    function("exp", &[Numeric], Numeric, |r| {
+        // PostgreSQL has 1,000 places, so beyond those its result is zero too.
+        let is_zero = || numeric::compare(r.numeric(0), from_int(-2304)).is_le();
+        ok(r.call.check_underflow(transcendental::exp(r.numeric(0))?, is_zero)?)
+    }),
+    function("ln", &[Numeric], Numeric, |r| logarithm(r, r.numeric(0), transcendental::ln(r.numeric(0))?)),
+    function("log log10", &[Numeric], Numeric, |r| {
+        logarithm(r, r.numeric(0), transcendental::log(from_int(10), r.numeric(0))?)
+    }),
+    function("log", &[Numeric, Numeric], Numeric, |r| {
+        logarithm(r, r.numeric(1), transcendental::log(r.numeric(0), r.numeric(1))?)
+    }),
+    function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
+        // A whole power has just the places that it has in PostgreSQL, however small it is.
+        let is_as_short = || r.numeric(0).mantissa == 0 || r.numeric(1).trimmed().scale == 0;
+        ok(r.call.check_underflow(transcendental::power(r.numeric(0), r.numeric(1))?, is_as_short)?)
+    }),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
         n => ok((1..=n).map(from_int).try_fold(from_int(1), numeric::multiply)?),
@@ -85,6 +97,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("acosh", &[Float8], Float8, |r| within_domain(r, |x| c_library::acosh(x))),
     function("atanh", &[Float8], Float8, |r| within_domain(r, |x| c_library::atanh(x))),
 ];
+
+fn logarithm(r: Row, of: model::Numeric, result: model::Numeric) -> Result<Cell> {
+    ok(r.call.check_underflow(result, || numeric::compare(of, from_int(1)).is_eq())?)
+}
 
 /// PostgreSQL calls the C library. Rust computes these by formulas of its own, which differ in the last digits.
 mod c_library {

@@ -24,6 +24,7 @@ mod like;
 mod math;
 pub(crate) mod moments;
 mod positions;
+pub(crate) mod power_sums;
 mod record;
 mod regex;
 mod regex_dialect;
@@ -67,6 +68,7 @@ const FAMILIES: &[&[Overload]] = &[
     like::FUNCTIONS,
     math::FUNCTIONS,
     moments::FUNCTIONS,
+    power_sums::FUNCTIONS,
     record::FUNCTIONS,
     regex::FUNCTIONS,
     sample::FUNCTIONS,

@@ -3,11 +3,13 @@
 //! Each operation first tries 128 bits and goes to 256 only if those overflow.
 //!
 //! Invariant: a sum or product is exact or is an error, unless a quotient went into it. Then it may be rounded, but
-//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`].
+//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`]. The callers look for an
+//! [`underflow`].
 
 pub(crate) mod digits;
 mod shortcuts;
 pub(crate) mod transcendental;
+pub(crate) mod underflow;
 
 use std::cmp::Ordering;
 

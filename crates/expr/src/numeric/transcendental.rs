@@ -14,7 +14,7 @@ const PLACES: u32 = 100;
 static ONE: Global<BigInt> = Global::new(|| ten_to(PLACES));
 static LN_2: Global<BigInt> = Global::new(|| ln_near_one(&(&*ONE * 2)));
 
-fn ten_to(exponent: u32) -> BigInt {
+pub(crate) fn ten_to(exponent: u32) -> BigInt {
     BigInt::from(10).pow(exponent)
 }
 
@@ -23,7 +23,7 @@ fn fixed(value: Numeric) -> BigInt {
 }
 
 /// Rounds `value / 10^places` to the wanted scale, or to as much of it as fits.
-fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeric> {
+pub(crate) fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeric> {
     let at_scale = |scale: u32| {
         let unit = ten_to(places - scale);
         let magnitude = i128::try_from((BigInt::from(value.magnitude().clone()) + &unit / 2) / unit).ok()?;

@@ -15,5 +15,5 @@ pub use coercion::{Coercion, coerce, common_type, key_of, unify};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list, items_of_in};
 pub use overload::{call, call_as, is_passable, keep_best_overloads};
-pub use scale::{fixed_scale, number_literal};
+pub use scale::{fixed_scale, has_few_places, number_literal};
 pub use system_function::call_system_function;

@@ -127,6 +127,11 @@ pub fn fixed_scale(expr: Expr) -> Expr {
     fixed_if(expr, |fixed| fixed.least_scale == fixed.scale())
 }
 
+/// Whether a `Decimal` could hold all of its values, so that no quotient has gone into them.
+pub fn has_few_places(expr: &Expr) -> bool {
+    expr.ty() != Type::Numeric || Fixed::of(expr).is_some()
+}
+
 /// The same values, for a place where their scale cannot be seen.
 pub(super) fn unseen(expr: Expr) -> Expr {
     fixed_if(expr, |_| true)

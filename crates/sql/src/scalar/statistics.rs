@@ -1,9 +1,11 @@
 //! Variance, covariance, correlation and regression, from sums that can be added up on every segment.
 //!
 //! All rest on the co-moment `n·Σxy − Σx·Σy`. For integers and decimals it is computed exactly. For floats that
-//! subtraction would cancel digits, and it comes from their [`expr::Moments`] instead.
+//! subtraction would cancel digits, and it comes from their [`expr::Moments`] instead. The variance of numbers whose
+//! squares could outgrow 38 digits comes from their [`expr::PowerSums`].
 
-use expr::{Coercion, CompareOp, Expr};
+use expr::{AggregateFunction, Coercion, CompareOp, Expr};
+use model::version::{self, FormatVersion};
 use model::{Result, Type, Value};
 
 use super::aggregate::Request;
@@ -41,7 +43,7 @@ fn float(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Float8, Coercion::Implicit)
 }
 
-fn apply(operator: &str, left: &Expr, right: &Expr) -> Result<Expr> {
+pub(super) fn apply(operator: &str, left: &Expr, right: &Expr) -> Result<Expr> {
     expr::call(operator, vec![left.clone(), right.clone()])
 }
 
@@ -73,6 +75,13 @@ impl Request<'_, '_> {
     /// Variance or standard deviation: numeric for exact values, as in PostgreSQL.
     pub fn spread(&mut self, name: &str, value: Expr) -> Result<Expr> {
         refuse(self.distinct, &format!("{name} with DISTINCT"))?;
+        let is_narrow = matches!(value.ty(), Type::Int2 | Type::Int4 | Type::Decimal { precision: ..=9, .. });
+        if value.ty().is_exact_number() && !is_narrow && version::allows(FormatVersion::V2) {
+            let terms = expr::call("(power_sums)", vec![as_decimal(value)?])?;
+            let sums = self.add(AggregateFunction::PowerSums, vec![terms], Vec::new(), Type::Bytea);
+            let flag = |is_set| if is_set { Expr::TRUE } else { Expr::FALSE };
+            return expr::call("(spread)", vec![sums, flag(!name.ends_with("_pop")), flag(name.starts_with("stddev"))]);
+        }
         let mut value = self.binder.evaluated_once(value);
         self.binder.copy_of(&value)?;
         if value.ty() == Type::Numeric {

@@ -3,6 +3,7 @@
 mod damage;
 mod folder;
 mod measurements;
+mod paging;
 mod recovery;
 mod rewrites;
 mod snapshots;

@@ -15,7 +15,7 @@ use expr::{Aggregate, AggregateFunction};
 use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
-use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum};
+use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum, PowerSumsSum};
 use crate::rowset::key::as_bytes;
 
 pub trait Fold: Send + 'static {
@@ -121,6 +121,7 @@ impl Signature {
             (Sum, Some(Layout::Numeric)) => user.build(NumericSum),
             (Sum, Some(Layout::Interval)) => user.build(IntervalSum),
             (Moments, _) => user.build(MomentsSum),
+            (PowerSums, _) => user.build(PowerSumsSum),
             (BitAnd | BitOr, Some(Layout::I16)) => bits!(Int16Type),
             (BitAnd | BitOr, Some(Layout::I32)) => bits!(Int32Type),
             (BitAnd | BitOr, Some(Layout::I64)) => bits!(Int64Type),

@@ -52,7 +52,7 @@ pub fn aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Value {
         Min | AnyValue => values.iter().min_by(order).unwrap().clone(),
         Max => values.iter().max_by(order).unwrap().clone(),
         BitAnd => Value::Int(integers().fold(!0, |a, b| a & b)),
-        Moments => unreachable!("the SQL scripts compare it with PostgreSQL"),
+        Moments | PowerSums => unreachable!("the SQL scripts compare it with PostgreSQL"),
         BitOr => Value::Int(integers().fold(0, |a, b| a | b)),
         StringAgg | ArrayAgg => {
             let delimiters = rows.iter().map(|row| evaluate(&args[1], row));

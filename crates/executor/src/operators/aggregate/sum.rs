@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use expr::Moments;
+use expr::{Moments, PowerSums};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
 use super::fold::{Fold, out_of_range, primitives};
@@ -277,6 +277,38 @@ impl Fold for MomentsSum {
     fn finish(&self, states: Vec<Moments>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let (offsets, bytes, _) = BinaryArray::from_iter_values(states.into_iter().map(Moments::to_bytes)).into_parts();
         Ok(Arc::new(BinaryArray::new(offsets, bytes, nulls)))
+    }
+}
+
+pub struct PowerSumsSum;
+
+impl Fold for PowerSumsSum {
+    type State = PowerSums;
+    type Values = BinaryArray;
+
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+        array.expect("only a count has no argument").as_binary().clone()
+    }
+
+    fn empty(&self) -> PowerSums {
+        PowerSums::default()
+    }
+
+    fn add(&self, state: &mut PowerSums, values: &Self::Values, row: usize) {
+        state.add_bytes(values.value(row)).expect("only the binder asks for this fold");
+    }
+
+    fn merge(&self, state: &mut PowerSums, later: &PowerSums) {
+        state.merge(later);
+    }
+
+    fn finish(&self, states: Vec<PowerSums>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let (offsets, bytes, _) = BinaryArray::from_iter_values(states.iter().map(PowerSums::to_bytes)).into_parts();
+        Ok(Arc::new(BinaryArray::new(offsets, bytes, nulls)))
+    }
+
+    fn heap_bytes(state: &PowerSums) -> usize {
+        state.heap_bytes()
     }
 }
 

@@ -1,0 +1,32 @@
+-- Products of quotients fill all 38 digits, and their sums and squares need more.
+CREATE TABLE shipment AS SELECT g AS id, g % 12 AS lane, ((g % 12 - 4) * 937.13 + 11)::numeric(12, 2) AS amount,
+    7.3::numeric(8, 1) AS kg, 2.5::numeric(4, 1) AS discount FROM generate_series(1, 1200) g;
+CREATE VIEW rated AS SELECT id, lane, amount / kg * (1 - discount / 300) AS rate, amount / kg * 1.075 AS taxed FROM shipment;
+
+-- Within a lane every row is the same.
+SELECT count(*) FROM (SELECT rate, avg(rate) OVER (PARTITION BY lane) AS usual FROM rated) s WHERE rate <> usual;
+SELECT count(*) FROM (SELECT rate, avg(rate) OVER (PARTITION BY lane ORDER BY id ROWS 6 PRECEDING) AS usual FROM rated) s WHERE rate <> usual;
+SELECT count(*) FROM rated r WHERE rate = (SELECT avg(rate) FROM rated WHERE lane = r.lane);
+SELECT lane, avg(rate) = min(rate), sum(rate) = min(rate) * count(*), stddev(rate), var_pop(taxed) FROM rated GROUP BY lane ORDER BY lane;
+
+-- A sum does not depend on where its terms lie.
+SELECT count(*) FROM (SELECT id % 7 AS k, sum(rate) AS total FROM rated GROUP BY 1) a
+    JOIN (SELECT DISTINCT id % 7 AS k, sum(rate) OVER (PARTITION BY id % 7) AS total FROM rated) b USING (k, total);
+SELECT round(sum(rate), 28), round(avg(rate), 28), round(avg(-rate), 28), sum(taxed), avg(taxed), round(stddev(rate), 28) FROM rated;
+SELECT sum(rate), avg(rate), stddev(rate), sum(rate) FILTER (WHERE id = 0) FROM rated WHERE id < 0;
+SELECT sum(1 / (lane - 3.0)) FILTER (WHERE lane <> 3), avg(1 / (lane - 3.0)) FILTER (WHERE lane <> 3) FROM rated;
+
+-- Sums of numerics that nothing has rounded keep their places.
+CREATE TABLE plain (k int, n numeric);
+INSERT INTO plain VALUES (1, 1), (1, 2.50), (2, 1e30), (2, 0.25), (3, 1e-30), (3, -7), (4, NULL), (5, 0.0000000000000000), (6, 99999999999999999999.999999999999999999), (6, 0);
+SELECT k, sum(n), round(avg(n), 4) FROM plain GROUP BY k ORDER BY k;
+SELECT k, avg(n), variance(n), stddev_pop(n) FROM plain WHERE k IN (1, 4, 5) GROUP BY k ORDER BY k;
+
+-- Squares of ordinary values.
+SELECT round(stddev(1735689600.123456 + id), 10), variance(9000000000000000000 + id), stddev_pop((id * 98765432.1)::numeric(18, 6)) FROM shipment;
+SELECT id, stddev(amount) OVER (ORDER BY id ROWS 2 PRECEDING), var_pop(amount) OVER (ORDER BY id) FROM shipment WHERE id < 6 ORDER BY id;
+
+-- What is too small to hold does no harm where it cannot be seen.
+SELECT id, round(exp(-30.0 * id), 6), round(1 / (1 + exp(-30.0 * id)), 20), exp(-30.0 * id) < 0.001, (1e-30 / (id + 2))::numeric(10, 2),
+    round(100 * (1e-20 / 3 * (1e-20 / id)), 2), 0 / (id + 0.0) * (1.0 / 3) = 0 FROM shipment WHERE id < 5 ORDER BY id;
+SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amount) OVER () AS z FROM rated JOIN shipment USING (id)) s;
