@@ -55,11 +55,26 @@ pub fn is_ledgerlines_own(error: &SqlError) -> bool {
     is_of_own_class || error.retry != Retry::Never || matches!(state, "40001" | "58030")
 }
 
+/// The same for the codes that PostgreSQL raises too: a numeric of over 38 digits, or a function or a catalog that is
+/// missing though it has one of the system's names.
+fn may_be_a_limit(error: &SqlError) -> bool {
+    let names_the_system = |lead: &str| {
+        let is_systems = |name: &str| name.starts_with("pg_") || name.starts_with("information_schema.");
+        error.message.strip_prefix(lead).is_some_and(|name| is_systems(name) && !name.starts_with("pg_temp"))
+    };
+    match error.state {
+        SqlState::NUMERIC_VALUE_OUT_OF_RANGE => error.hint.as_deref() == Some(expr::numeric::LIMIT_HINT),
+        SqlState::UNDEFINED_FUNCTION => names_the_system("function "),
+        SqlState::UNDEFINED_TABLE => names_the_system("relation \""),
+        _ => false,
+    }
+}
+
 impl Exception {
     pub fn matches(&self, condition: &Condition) -> bool {
         let state = self.error.state;
         match condition {
-            _ if !self.is_raised && is_ledgerlines_own(&self.error) => false,
+            _ if !self.is_raised && (is_ledgerlines_own(&self.error) || may_be_a_limit(&self.error)) => false,
             Condition::Others => !matches!(state, SqlState::ASSERT_FAILURE | SqlState::QUERY_CANCELED),
             Condition::State(wanted) => {
                 let class = wanted.as_str().strip_suffix("000");

@@ -14,6 +14,9 @@ use crate::write_set::TableWrites;
 const TABLE_BYTES: usize = 600;
 const FILE_BYTES: usize = 600;
 const DELETE_BYTES: usize = 120;
+/// The last part of the limit is kept for statements that write few files, so that one load does not stop all writes.
+const RESERVE_DIVISOR: usize = 6;
+const FEW_FILES: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Footprint {
@@ -24,7 +27,7 @@ pub(crate) struct Footprint {
 
 impl Footprint {
     pub fn limit_within(memory_cap_bytes: usize) -> usize {
-        memory_cap_bytes / 8 * 3
+        memory_cap_bytes / 5 * 2
     }
 
     pub fn of(manifest: &Manifest) -> Footprint {
@@ -47,8 +50,10 @@ impl Footprint {
         self.tables * TABLE_BYTES + self.files * FILE_BYTES + self.deletes * DELETE_BYTES
     }
 
-    pub fn admit_file(&mut self, limit_bytes: usize) -> Result<()> {
-        if self.bytes() > limit_bytes {
+    /// For a statement that has made so many files already.
+    pub fn admit_file(&mut self, earlier_files: usize, limit_bytes: usize) -> Result<()> {
+        let reserved_bytes = if earlier_files < FEW_FILES { 0 } else { limit_bytes / RESERVE_DIVISOR };
+        if self.bytes() > limit_bytes - reserved_bytes {
             return Err(self.refusal());
         }
         self.files += 1;

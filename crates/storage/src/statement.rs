@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
@@ -45,6 +46,7 @@ pub struct Statement {
     writes: Mutex<BTreeMap<StorageId, TableWrites>>,
     purpose: Mutex<Purpose>,
     inline_bytes: Mutex<usize>,
+    files_begun: AtomicUsize,
 }
 
 impl Statement {
@@ -54,8 +56,8 @@ impl Statement {
             store.open_transaction(stamp.epoch, own.txn);
             store.with_transaction(stamp.epoch, own, |_, _| Ok(()))?;
         }
-        let (listings, writes, purpose, inline_bytes) = Default::default();
-        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose, inline_bytes }))
+        let (listings, writes, purpose, inline_bytes, files_begun) = Default::default();
+        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose, inline_bytes, files_begun }))
     }
 
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
@@ -106,7 +108,7 @@ impl Statement {
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
         // Compaction and bundling lead to fewer files.
         if matches!(*self.purpose.lock(), Purpose::NewRows) {
-            self.store.admit_file()?;
+            self.store.admit_file(self.files_begun.fetch_add(1, Relaxed))?;
         }
         let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })

@@ -396,9 +396,10 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub(crate) fn admit_file(&self) -> Result<()> {
+    /// For a statement that has made so many files already.
+    pub(crate) fn admit_file(&self, earlier_files: usize) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint.admit_file(state.footprint_limit_bytes)
+        state.footprint.admit_file(earlier_files, state.footprint_limit_bytes)
     }
 
     /// For one statement's deletes from so many files.

@@ -258,5 +258,5 @@ fn in_units(number: Numeric, scale: u8, rounds_up: bool) -> Result<i128> {
         return Ok(number.mantissa.div_euclid(factor) + i128::from(rounds_up && is_cut));
     }
     let units = number.mantissa.checked_mul(factor).filter(|units| units.unsigned_abs() < 10u128.pow(38));
-    units.ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"))
+    units.ok_or_else(expr::numeric::overflow)
 }

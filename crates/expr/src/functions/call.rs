@@ -6,14 +6,14 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
 use memory::CacheRoom;
-use model::{Interval, Layout, Numeric, Result, Rule, Type};
+use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
 use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
-use crate::numeric::underflow;
+use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
@@ -118,12 +118,21 @@ impl Call {
             }
             let row = Row { call: self, args: &views, row };
             match overload.definition {
-                Definition::Returns(compute) => results.push(&compute(row)?)?,
+                Definition::Returns(compute) => {
+                    results.push(&compute(row)?).map_err(|error| self.explain_misfit(error))?
+                }
                 Definition::Writes(write) => results.write(|out| write(row, out))?,
                 Definition::Batch(_) => unreachable!("it was dealt with above"),
             }
         }
         Ok(Datum::new(results.finish(), scalar))
+    }
+
+    /// A result that does not fit its `Decimal` has too many digits for us alone, unless a cast asked for that type.
+    #[cold]
+    fn explain_misfit(&self, error: SqlError) -> SqlError {
+        let is_cast = self.overload.names.is_empty();
+        if matches!(self.ty, Type::Decimal { .. }) && !is_cast { error.hint(LIMIT_HINT) } else { error }
     }
 
     pub fn views(&self, args: &[Datum]) -> Vec<View> {

@@ -2,7 +2,7 @@
 
 use model::{Numeric, Result, SqlError, Type};
 
-use super::{MAX_DIGITS, fits, overflow, pow10};
+use super::{MAX_DIGITS, fits, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
 
 /// Reads `-12.5e3` and the like. Places beyond `max_scale` are rounded off; without one, all must fit.
@@ -24,6 +24,7 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
         return Err(invalid());
     }
 
+    let overflow = if max_scale.is_some() { plain_overflow } else { overflow };
     let written_scale = fraction.len() as i64 - i64::from(exponent);
     let scale = written_scale.min(max_scale.map_or(MAX_DIGITS.into(), i64::from));
     let kept = count - (written_scale - scale);

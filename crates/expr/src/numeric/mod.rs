@@ -41,10 +41,18 @@ fn wide_pow10(exponent: u32) -> Option<i256> {
     Some(i256::from_i128(pow10(low)) * i256::from_i128(*high))
 }
 
+/// Marks the errors that come of having only 38 digits, which PostgreSQL would not raise.
+pub const LIMIT_HINT: &str = "A numeric holds 38 digits. Round the inputs, or cast them to double precision.";
+
 #[cold]
-pub(crate) fn overflow() -> SqlError {
+pub fn overflow() -> SqlError {
+    plain_overflow().hint(LIMIT_HINT)
+}
+
+/// For a value that does not fit the type that was asked for, as it would not in PostgreSQL.
+#[cold]
+fn plain_overflow() -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
-        .hint("A numeric holds 38 digits. Round the inputs, or cast them to double precision.")
 }
 
 #[cold]

@@ -6,7 +6,7 @@
 use model::{Numeric, SqlError, SqlState, Type};
 use num_bigint::BigInt;
 
-use super::{QUOTIENT_DIGITS, pow10};
+use super::{LIMIT_HINT, QUOTIENT_DIGITS, pow10};
 
 /// Whether it has every place that there is, and still no more digits than PostgreSQL's shortest.
 #[inline]
@@ -23,6 +23,5 @@ pub(crate) fn is_product(a: Numeric, b: Numeric, product: Numeric) -> bool {
 
 #[cold]
 pub(crate) fn error() -> SqlError {
-    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value underflows numeric format")
-        .hint("A numeric holds 38 decimal places. Round the result, or cast the inputs to double precision.")
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value underflows numeric format").hint(LIMIT_HINT)
 }

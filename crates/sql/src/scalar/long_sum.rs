@@ -34,13 +34,42 @@ impl Request<'_, '_> {
     pub fn long_sum(&mut self, term: Expr) -> Result<LongSum> {
         let tail = expr::call("%", vec![self.binder.copy_of(&term)?, last_head_place(1)])?;
         let rounded = self.sum(term);
-        let tails = self.sum(tail);
-        let heads = apply("round", &apply("-", &rounded, &tails)?, &integer(HEAD_PLACES))?;
-        Ok(LongSum { rounded, heads, tails })
+        LongSum::new(rounded, self.sum(tail))
     }
 }
 
+/// Makes `sum(x) / count(*)` and its like divide the exact sum, as an average does. Leaves any other quotient alone.
+pub(super) fn divide_exactly(quotient: Expr) -> Result<Expr> {
+    let is_count =
+        |divisor: &Expr| matches!(divisor.ty(), Type::Decimal { precision: ..=19, scale: 0 }) && !divisor.is_volatile();
+    if let Expr::Call { args, .. } = &quotient
+        && let [dividend, divisor] = &args[..]
+        && let Some(sum) = LongSum::of_total(dividend)
+        && let divisor = expr::fixed_scale(divisor.clone())
+        && is_count(&divisor)
+    {
+        return sum.quotient("/", &divisor);
+    }
+    Ok(quotient)
+}
+
 impl LongSum {
+    fn new(rounded: Expr, tails: Expr) -> Result<LongSum> {
+        let heads = apply("round", &apply("-", &rounded, &tails)?, &integer(HEAD_PLACES))?;
+        Ok(LongSum { rounded, heads, tails })
+    }
+
+    /// The inverse of [`LongSum::total`].
+    fn of_total(total: &Expr) -> Option<LongSum> {
+        let Expr::Case { branches, otherwise } = total else { return None };
+        let ([(_, rounded @ Expr::Column(_))], Expr::Call { args, .. }) = (&branches[..], &**otherwise) else {
+            return None;
+        };
+        let [_, tails @ Expr::Column(_)] = &args[..] else { return None };
+        let sum = LongSum::new(rounded.clone(), tails.clone()).ok()?;
+        (sum.total().ok()? == *total).then_some(sum)
+    }
+
     /// The exact sum, rounded once if it is too long.
     pub fn total(&self) -> Result<Expr> {
         let branches = vec![(self.is_short()?, self.rounded.clone())];
@@ -48,13 +77,16 @@ impl LongSum {
     }
 
     pub fn mean(&self, count: &Expr) -> Result<Expr> {
+        self.quotient(expr::MEAN, count)
+    }
+
+    /// `divide` names the function that divides.
+    fn quotient(&self, divide: &str, count: &Expr) -> Result<Expr> {
         let total = self.long_total()?;
         let is_whole = expr::compare(CompareOp::Eq, scale(&total)?, scale(&self.tails)?)?;
-        let branches = vec![
-            (self.is_short()?, apply(expr::MEAN, &self.rounded, count)?),
-            (is_whole, apply(expr::MEAN, &total, count)?),
-        ];
-        Ok(Expr::Case { branches, otherwise: Box::new(self.long_mean(count)?) })
+        let branches =
+            vec![(self.is_short()?, apply(divide, &self.rounded, count)?), (is_whole, apply(divide, &total, count)?)];
+        Ok(Expr::Case { branches, otherwise: Box::new(self.long_quotient(divide, count)?) })
     }
 
     fn is_short(&self) -> Result<Expr> {
@@ -67,12 +99,12 @@ impl LongSum {
 
     /// Divides in two steps, as one does by hand. The first stops a little short, so that what is left has the sum's
     /// sign, and is not so small as to underflow.
-    fn long_mean(&self, count: &Expr) -> Result<Expr> {
+    fn long_quotient(&self, divide: &str, count: &Expr) -> Result<Expr> {
         let shortfall = apply("*", &expr::call("sign", vec![self.rounded.clone()])?, &last_head_place(10))?;
-        let estimate = apply("trunc", &apply(expr::MEAN, &self.heads, count)?, &integer(HEAD_PLACES))?;
+        let estimate = apply("trunc", &apply(divide, &self.heads, count)?, &integer(HEAD_PLACES))?;
         let first = apply("-", &estimate, &shortfall)?;
         let left = apply("+", &apply("-", &self.heads, &apply("*", &first, count)?)?, &self.tails)?;
-        let second = apply("round", &apply(expr::MEAN, &left, count)?, &scale(&self.tails)?)?;
+        let second = apply("round", &apply(divide, &left, count)?, &scale(&self.tails)?)?;
         apply("+", &first, &expr::call("(approximate)", vec![second])?)
     }
 }

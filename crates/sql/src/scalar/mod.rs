@@ -255,6 +255,7 @@ impl Binder<'_> {
             None if let (ast::Expr::Row(_), ast::Expr::Row(_)) = (left, right) => {
                 Err(SqlError::unsupported(format!("the operator {operator} between rows")))
             }
+            None if operator == "/" => long_sum::divide_exactly(self.call(operator, [left, right])?),
             None => self.call(operator, [left, right]),
         }
     }

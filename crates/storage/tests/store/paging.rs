@@ -99,7 +99,7 @@ async fn write_sets_that_were_rolled_back_leave_a_long_log_before_they_outgrow_i
 #[test]
 fn a_store_with_too_many_files_refuses_more_and_takes_the_work_that_leaves_fewer() {
     let folder = Folder::new();
-    folder.store.keep_within(64 << 10);
+    folder.store.keep_within(61 << 10);
     let refusal = || {
         let Txn { own, snapshot } = folder.begin();
         folder.statement(snapshot, Some(&own)).unwrap().create_file(TABLE).err().map(|error| error.state)

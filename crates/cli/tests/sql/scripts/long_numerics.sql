@@ -8,6 +8,9 @@ SELECT count(*) FROM (SELECT rate, avg(rate) OVER (PARTITION BY lane) AS usual F
 SELECT count(*) FROM (SELECT rate, avg(rate) OVER (PARTITION BY lane ORDER BY id ROWS 6 PRECEDING) AS usual FROM rated) s WHERE rate <> usual;
 SELECT count(*) FROM rated r WHERE rate = (SELECT avg(rate) FROM rated WHERE lane = r.lane);
 SELECT lane, avg(rate) = min(rate), sum(rate) = min(rate) * count(*), stddev(rate), var_pop(taxed) FROM rated GROUP BY lane ORDER BY lane;
+SELECT lane, sum(rate) / count(*) = min(rate), sum(rate) / 100 = min(rate), sum(rate) / nullif(count(*)::numeric, 0) = min(rate),
+    CASE WHEN count(*) > 100 THEN sum(rate) / (count(*) - 100) END, round(sum(rate) / -7, 24) FROM rated GROUP BY lane ORDER BY lane;
+SELECT sum(rate) / (count(*) - 1200) FROM rated;
 
 -- A sum does not depend on where its terms lie.
 SELECT count(*) FROM (SELECT id % 7 AS k, sum(rate) AS total FROM rated GROUP BY 1) a
@@ -30,3 +33,8 @@ SELECT id, stddev(amount) OVER (ORDER BY id ROWS 2 PRECEDING), var_pop(amount) O
 SELECT id, round(exp(-30.0 * id), 6), round(1 / (1 + exp(-30.0 * id)), 20), exp(-30.0 * id) < 0.001, (1e-30 / (id + 2))::numeric(10, 2),
     round(100 * (1e-20 / 3 * (1e-20 / id)), 2), 0 / (id + 0.0) * (1.0 / 3) = 0 FROM shipment WHERE id < 5 ORDER BY id;
 SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amount) OVER () AS z FROM rated JOIN shipment USING (id)) s;
+
+-- A handler still catches the overflows that PostgreSQL has too.
+CREATE FUNCTION cents_or_null(amount text) RETURNS numeric LANGUAGE plpgsql AS
+    $$ BEGIN RETURN amount::numeric(38, 2); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
+SELECT cents_or_null('1e40'), cents_or_null('1e36'), cents_or_null('1.005');

@@ -21,7 +21,8 @@ fn add_or_stick(sum: i128, value: i128) -> i128 {
 }
 
 fn check_digits(mut sums: impl Iterator<Item = i128>) -> Result<()> {
-    if sums.all(|sum| sum.unsigned_abs() < TOO_LARGE) { Ok(()) } else { Err(out_of_range("numeric field overflow")) }
+    let too_large = || out_of_range("numeric field overflow").hint(expr::numeric::LIMIT_HINT);
+    if sums.all(|sum| sum.unsigned_abs() < TOO_LARGE) { Ok(()) } else { Err(too_large()) }
 }
 
 fn finish_exact(sums: Vec<i128>, layout: Layout, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
@@ -162,7 +163,7 @@ impl Fold for NumericSum {
 
     fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let narrow = |WideNumeric { mantissa, scale, is_approximate }| match mantissa == i256::MIN {
-            true => Err(out_of_range("value overflows numeric format")),
+            true => Err(expr::numeric::overflow()),
             false => expr::fit_numeric(mantissa, scale.into(), is_approximate).map(Numeric::pack),
         };
         let sums = states.into_iter().map(narrow).collect::<Result<Vec<_>>>()?;
