@@ -59,9 +59,9 @@ impl Fetcher {
         })
     }
 
-    /// How many chunks have been written, ever: a sign of life for a primary that is waiting.
+    /// How many chunks of files and manifests have been dealt with, ever: a sign of life for a primary that is waiting.
     pub fn chunks_fetched(&self) -> u64 {
-        self.chunks.load(Ordering::Relaxed)
+        self.chunks.load(Ordering::Relaxed) + self.store.manifest_bytes_handled() / CHUNK_BYTES as u64
     }
 
     /// Starts to fetch a file, or joins the transfer that already has.

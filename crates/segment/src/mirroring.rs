@@ -233,6 +233,9 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
         ControlFlow::Continue(me) => me,
         ControlFlow::Break(answer) => return Ok(answer),
     };
+    if timeout(PROGRESS_EVERY, server.store.checkpointed()).await.is_err() {
+        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched(), is_receiving: false });
+    }
     let txn = writes.txn;
     let store = server.store.clone();
     let received = writes.clone();

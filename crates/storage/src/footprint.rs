@@ -14,9 +14,10 @@ use crate::write_set::TableWrites;
 const TABLE_BYTES: usize = 600;
 const FILE_BYTES: usize = 600;
 const DELETE_BYTES: usize = 120;
-/// The last part of the limit is kept for statements that write few files, so that one load does not stop all writes.
+/// The last part of the limit is kept for transactions that write little, so that one load does not stop all writes.
 const RESERVE_DIVISOR: usize = 6;
-const FEW_FILES: usize = 8;
+const FEW_WRITES: usize = 8;
+const MANY_STATEMENTS: usize = 1000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Footprint {
@@ -50,10 +51,9 @@ impl Footprint {
         self.tables * TABLE_BYTES + self.files * FILE_BYTES + self.deletes * DELETE_BYTES
     }
 
-    /// For a statement that has made so many files already.
-    pub fn admit_file(&mut self, earlier_files: usize, limit_bytes: usize) -> Result<()> {
-        let reserved_bytes = if earlier_files < FEW_FILES { 0 } else { limit_bytes / RESERVE_DIVISOR };
-        if self.bytes() > limit_bytes - reserved_bytes {
+    /// `earlier` is how many statements and files the transaction has behind it.
+    pub fn admit_file(&mut self, earlier: usize, limit_bytes: usize) -> Result<()> {
+        if self.is_full(earlier, limit_bytes) {
             return Err(self.refusal());
         }
         self.files += 1;
@@ -61,12 +61,18 @@ impl Footprint {
     }
 
     /// Deleting rows is a way to be rid of files, so it is refused only if deletes are a good part of the trouble.
-    pub fn admit_deletes(&mut self, files: usize, limit_bytes: usize) -> Result<()> {
-        if self.bytes() > limit_bytes && self.deletes * DELETE_BYTES > limit_bytes / 8 {
+    pub fn admit_deletes(&mut self, files: usize, earlier: usize, limit_bytes: usize) -> Result<()> {
+        let is_for_deletes = self.deletes * DELETE_BYTES > limit_bytes / 8 || earlier >= MANY_STATEMENTS;
+        if self.is_full(earlier, limit_bytes) && is_for_deletes {
             return Err(self.refusal());
         }
         self.deletes += files;
         Ok(())
+    }
+
+    fn is_full(&self, earlier: usize, limit_bytes: usize) -> bool {
+        let reserved_bytes = if earlier < FEW_WRITES { 0 } else { limit_bytes / RESERVE_DIVISOR };
+        self.bytes() > limit_bytes - reserved_bytes
     }
 
     fn refusal(&self) -> SqlError {

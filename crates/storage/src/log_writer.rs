@@ -22,6 +22,8 @@ use crate::recovery::Extent;
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
+/// A checkpoint is flushed in steps of this size, so that writing a long one is not taken for a stuck disk.
+const CHECKPOINT_STEP_BYTES: u64 = 16 << 20;
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 
 pub(crate) enum Work {
@@ -43,6 +45,8 @@ pub(crate) struct Progress {
     pub flushed: (u64, End),
     pub busy_since: Option<Instant>,
     pub is_due_for_rewrite: bool,
+    /// The sum of all the steps in which long checkpoints have been flushed.
+    pub stepped_bytes: u64,
     /// The last write's error. A full disk is retried, and success clears the error. Any other error ends the thread.
     pub error: Option<SqlError>,
 }
@@ -64,7 +68,7 @@ impl LogWriter {
     ) -> Result<(LogWriter, LogTask)> {
         let mut log = match from {
             Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent)?,
-            Err(checkpoint) => OpenLog::create(path, &checkpoint, &files)?,
+            Err(checkpoint) => OpenLog::create(path, &checkpoint, &files, &|_| {})?,
         };
         // The last process may have written records without flushing them, and they are about to be called durable.
         log.cut_to_end()?;
@@ -140,7 +144,13 @@ impl LogTask {
             "the last durable commit never moves backwards"
         );
         self.progress.send_modify(|progress| progress.busy_since = progress.busy_since.or(Some(Instant::now())));
-        if let Err(error) = self.log.write(&self.batch, &self.files) {
+        let note_step = |bytes| {
+            self.progress.send_modify(|progress| {
+                progress.stepped_bytes += bytes;
+                progress.busy_since = Some(Instant::now());
+            });
+        };
+        if let Err(error) = self.log.write(&self.batch, &self.files, &note_step) {
             let kind = error.kind();
             self.progress.send_modify(|progress| progress.error = Some(error.into()));
             return Err(kind.into());
@@ -154,6 +164,7 @@ impl LogTask {
                 flushed: (self.log.inode, end),
                 busy_since: None,
                 is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(self.short_tail_bytes),
+                stepped_bytes: progress.stepped_bytes,
                 error: None,
             };
         });
@@ -173,11 +184,23 @@ impl OpenLog {
         Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent })
     }
 
-    fn create(path: &Path, records: &[Record], files: &Files) -> io::Result<OpenLog> {
+    fn create(path: &Path, records: &[Record], files: &Files, note_step: &dyn Fn(u64)) -> io::Result<OpenLog> {
         let draft = path.with_extension("new");
         let file = File::create(&draft)?;
         let mut end = End::default();
-        write_records(&file, &mut end, records)?;
+        let mut out = BufWriter::with_capacity(64 << 10, &file);
+        let mut flushed_to = 0;
+        for record in records {
+            end.write(&mut out, record)?;
+            if end.offset - flushed_to >= CHECKPOINT_STEP_BYTES {
+                out.flush()?;
+                files.disk().flush(&file)?;
+                note_step(end.offset - flushed_to);
+                flushed_to = end.offset;
+            }
+        }
+        out.flush()?;
+        drop(out);
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
@@ -187,14 +210,14 @@ impl OpenLog {
     }
 
     /// May be tried again after a failure: it then writes everything afresh, and trusts nothing that it wrote before.
-    fn write(&mut self, batch: &[Job], files: &Files) -> io::Result<()> {
+    fn write(&mut self, batch: &[Job], files: &Files, note_step: &dyn Fn(u64)) -> io::Result<()> {
         let mut appended = Vec::new();
         for job in batch {
             match &job.work {
                 Work::Append(record) => appended.push(record),
                 Work::Rewrite(records) => {
                     self.check_name()?;
-                    *self = OpenLog::create(&self.path, records, files)?;
+                    *self = OpenLog::create(&self.path, records, files, note_step)?;
                     appended.clear();
                 }
             }

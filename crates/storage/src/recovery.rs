@@ -52,7 +52,8 @@ pub(crate) enum Found {
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
     pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
-        Ok(match Self::read(path, for_store.identity(), for_store.pages())? {
+        let note_read = |bytes| for_store.note_manifest_read(bytes);
+        Ok(match Self::read(path, for_store.identity(), for_store.pages(), &note_read)? {
             Found::Nothing => None,
             Found::Sound(recovered, _) => Some(recovered),
             Found::Damaged { prefix, .. } => prefix,
@@ -64,7 +65,12 @@ impl Recovered {
     }
 
     /// Fails if the log cannot be read, or is intact but not what this build and this copy would have written.
-    pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Found> {
+    pub(crate) fn read(
+        path: &Path,
+        identity: Identity,
+        pages: &Arc<PageFile>,
+        note_read: &dyn Fn(u64),
+    ) -> Result<Found> {
         let failed = |error| unreadable(path, error);
         let Some(mut reader) = open(path)? else { return Ok(Found::Nothing) };
         match reader.next_record(pages).map_err(failed)? {
@@ -105,6 +111,7 @@ impl Recovered {
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
                 recovered.settle(last_horizon, pages)?;
+                note_read(reader.end.offset - settled_at);
                 settled_at = reader.end.offset;
             }
         }

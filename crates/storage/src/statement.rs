@@ -108,7 +108,7 @@ impl Statement {
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
         // Compaction and bundling lead to fewer files.
         if matches!(*self.purpose.lock(), Purpose::NewRows) {
-            self.store.admit_file(self.files_begun.fetch_add(1, Relaxed))?;
+            self.store.admit_file(self.own()?.earlier.len() as usize + self.files_begun.fetch_add(1, Relaxed))?;
         }
         let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
@@ -117,7 +117,7 @@ impl Statement {
     /// Deletes rows, by their file's position in [`Statement::files`].
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
-        self.store.admit_deletes(rows.len())?;
+        self.store.admit_deletes(rows.len(), self.own()?.earlier.len() as usize)?;
         let mut writes = self.writes.lock();
         for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));

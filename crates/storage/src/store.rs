@@ -13,7 +13,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -43,6 +43,8 @@ use crate::{
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 /// A refresh spoils the reads that are under way, so a long log is left alone until even a slow reader can have had it.
 const SLOW_READER_BYTES_A_SECOND: u64 = 512 << 10;
+/// A longer log is not written again before its reader begins, so it is refreshed only if a reader has to start over.
+const LONG_LOG_BYTES: u64 = 32 << 20;
 /// Nothing logs a rollback, so a replay holds every write set that was rolled back since the checkpoint. The log is
 /// rewritten once those would take this much memory.
 const MOST_ROLLED_BACK_BYTES: usize = 8 << 20;
@@ -55,6 +57,8 @@ pub struct Store {
     pages: Arc<PageFile>,
     permutations: Arc<PageFile>,
     file_numbers: AtomicU32,
+    /// How much of other copies' logs has been read, ever.
+    manifest_bytes_read: AtomicU64,
     inline_budget_bytes: usize,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
@@ -73,6 +77,7 @@ struct State {
     /// The log on the disk is known to be damaged until this job has been flushed.
     log_repair_job: u64,
     refreshed_at: Option<Instant>,
+    refresh_asked_at: Option<Instant>,
     tenure: Option<Epoch>,
     work: BTreeMap<TxnId, Transaction>,
     /// The open transactions, as the leader last reported them at a moment when the manifest held every commit.
@@ -104,7 +109,7 @@ impl Store {
     ) -> Result<(Arc<Store>, LogTask)> {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
-        let found = Recovered::read(&log_path, identity, &pages)?;
+        let found = Recovered::read(&log_path, identity, &pages, &|_| {})?;
         let files = Files::open(folder, Disk::new(settings.medium), other_copy)?;
         let (logged, extent) = match found {
             Found::Sound(logged, extent) => (logged, Some(extent)),
@@ -140,6 +145,7 @@ impl Store {
             last_rewrite_job: 0,
             log_repair_job: 0,
             refreshed_at: None,
+            refresh_asked_at: None,
         };
         let store = Store {
             identity,
@@ -149,6 +155,7 @@ impl Store {
             pages,
             permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
             file_numbers: AtomicU32::new(0),
+            manifest_bytes_read: AtomicU64::new(0),
             inline_budget_bytes: settings.inline_budget_bytes,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
@@ -396,16 +403,15 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// For a statement that has made so many files already.
-    pub(crate) fn admit_file(&self, earlier_files: usize) -> Result<()> {
+    pub(crate) fn admit_file(&self, earlier: usize) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint.admit_file(earlier_files, state.footprint_limit_bytes)
+        state.footprint.admit_file(earlier, state.footprint_limit_bytes)
     }
 
     /// For one statement's deletes from so many files.
-    pub(crate) fn admit_deletes(&self, files: usize) -> Result<()> {
+    pub(crate) fn admit_deletes(&self, files: usize, earlier: usize) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint.admit_deletes(files, state.footprint_limit_bytes)
+        state.footprint.admit_deletes(files, earlier, state.footprint_limit_bytes)
     }
 
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {
@@ -424,10 +430,30 @@ impl Store {
         let mut state = self.state.lock();
         let log_bytes = self.progress.borrow().flushed.1.offset;
         let pause = REFRESH_AT_MOST_EVERY.max(Duration::from_secs(log_bytes / SLOW_READER_BYTES_A_SECOND));
+        let is_first_try = state.refresh_asked_at.replace(Instant::now()).is_none_or(|at| at.elapsed() >= pause);
+        if is_first_try && log_bytes > LONG_LOG_BYTES {
+            return;
+        }
         if state.refreshed_at.is_none_or(|at| at.elapsed() >= pause) && !self.is_rewriting(&state) {
             state.refreshed_at = Some(Instant::now());
             state.rewrite_log(self.identity);
         }
+    }
+
+    /// Returns once no checkpoint is being written, or the log has failed.
+    pub async fn checkpointed(&self) {
+        let job = self.state.lock().last_rewrite_job;
+        let mut progress = self.progress.clone();
+        let _ = progress.wait_for(|progress| progress.jobs_flushed >= job || progress.error.is_some()).await;
+    }
+
+    /// Grows while a long manifest is being read or written: a sign of life for a commit that waits behind it.
+    pub fn manifest_bytes_handled(&self) -> u64 {
+        self.manifest_bytes_read.load(Ordering::Relaxed) + self.progress.borrow().stepped_bytes
+    }
+
+    pub(crate) fn note_manifest_read(&self, bytes: u64) {
+        self.manifest_bytes_read.fetch_add(bytes, Ordering::Relaxed);
     }
 
     fn is_rewriting(&self, state: &State) -> bool {
