@@ -14,15 +14,10 @@ const MOST_FACTOR_DIGITS: u8 = 6;
 
 /// Whether the expression shows no more than the first places of its operands.
 pub(super) fn hides_far_places(expr: &Expr) -> bool {
-    let is_few = |places: i128| places <= MOST_PLACES_SEEN.into();
     match expr {
-        Expr::Cast { to: Type::Decimal { scale, .. }, .. } => is_few((*scale).into()),
+        Expr::Cast { to: Type::Decimal { scale, .. }, .. } => *scale <= MOST_PLACES_SEEN,
         Expr::Cast { to, .. } => to.is_integer(),
-        Expr::Compare(_, left, right) => outweighs_tiny(left) || outweighs_tiny(right),
-        Expr::Call { name, args, .. } if matches!(&**name, "round" | "trunc") => match &args[1..] {
-            [Expr::Literal(Value::Int(places), _)] => is_few(*places),
-            places => places.is_empty(),
-        },
+        Expr::Call { name, ty: Type::Decimal { .. }, .. } => matches!(&**name, "round" | "trunc"),
         Expr::Call { args, ty: Type::Numeric, .. } => {
             expr.meaning() == Some(Meaning::NumericSum) && args.iter().any(outweighs_tiny)
         }
@@ -30,14 +25,9 @@ pub(super) fn hides_far_places(expr: &Expr) -> bool {
     }
 }
 
-/// Whether it is a constant of a millionth or more.
+/// Whether it is a short constant such as 1 or 0.05, and not zero.
 fn outweighs_tiny(expr: &Expr) -> bool {
-    let is_large = |units: i128, scale: u8| units.abs() >= 10_i128.pow(scale.saturating_sub(MOST_FACTOR_DIGITS).into());
-    match expr {
-        Expr::Literal(Value::Int(units), Type::Decimal { scale, .. }) => is_large(*units, *scale),
-        Expr::Literal(Value::Numeric(value), _) => is_large(value.mantissa, value.scale),
-        _ => false,
-    }
+    matches!(expr, Expr::Literal(Value::Int(units), Type::Decimal { precision: ..=3, .. }) if *units != 0)
 }
 
 fn is_small_factor(ty: Type) -> bool {
@@ -46,10 +36,8 @@ fn is_small_factor(ty: Type) -> bool {
 
 impl Node {
     pub(super) fn let_operands_underflow(&mut self) {
-        match &mut self.kind {
-            Kind::Call(_, operands) => operands.iter_mut().for_each(Node::let_underflow),
-            Kind::Compare(_, sides) => sides.iter_mut().for_each(Node::let_underflow),
-            _ => {}
+        if let Kind::Call(_, operands) = &mut self.kind {
+            operands.iter_mut().for_each(Node::let_underflow);
         }
     }
 

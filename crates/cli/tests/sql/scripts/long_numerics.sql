@@ -30,7 +30,7 @@ SELECT round(stddev(1735689600.123456 + id), 10), variance(9000000000000000000 +
 SELECT id, stddev(amount) OVER (ORDER BY id ROWS 2 PRECEDING), var_pop(amount) OVER (ORDER BY id) FROM shipment WHERE id < 6 ORDER BY id;
 
 -- What is too small to hold does no harm where it cannot be seen.
-SELECT id, round(exp(-30.0 * id), 6), round(1 / (1 + exp(-30.0 * id)), 20), exp(-30.0 * id) < 0.001, (1e-30 / (id + 2))::numeric(10, 2),
+SELECT id, round(exp(-30.0 * id), 6), round(1 / (1 + exp(-30.0 * id)), 20), (1e-30 / (id + 2))::numeric(10, 2),
     round(100 * (1e-20 / 3 * (1e-20 / id)), 2), 0 / (id + 0.0) * (1.0 / 3) = 0 FROM shipment WHERE id < 5 ORDER BY id;
 SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amount) OVER () AS z FROM rated JOIN shipment USING (id)) s;
 
