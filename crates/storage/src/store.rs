@@ -13,7 +13,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ use tokio::sync::watch;
 
 use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
+use crate::footprint::Footprint;
 use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
@@ -40,6 +41,13 @@ use crate::{
 };
 
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
+/// A refresh spoils the reads that are under way, so a long log is left alone until even a slow reader can have had it.
+const SLOW_READER_BYTES_A_SECOND: u64 = 512 << 10;
+/// A longer log is not written again before its reader begins, so it is refreshed only if a reader has to start over.
+const LONG_LOG_BYTES: u64 = 32 << 20;
+/// Nothing logs a rollback, so a replay holds every write set that was rolled back since the checkpoint. The log is
+/// rewritten once those would take this much memory.
+const MOST_ROLLED_BACK_BYTES: usize = 8 << 20;
 
 pub struct Store {
     identity: Identity,
@@ -49,6 +57,8 @@ pub struct Store {
     pages: Arc<PageFile>,
     permutations: Arc<PageFile>,
     file_numbers: AtomicU32,
+    /// How much of other copies' logs has been read, ever.
+    manifest_bytes_read: AtomicU64,
     inline_budget_bytes: usize,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
@@ -67,12 +77,17 @@ struct State {
     /// The log on the disk is known to be damaged until this job has been flushed.
     log_repair_job: u64,
     refreshed_at: Option<Instant>,
+    refresh_asked_at: Option<Instant>,
     tenure: Option<Epoch>,
     work: BTreeMap<TxnId, Transaction>,
     /// The open transactions, as the leader last reported them at a moment when the manifest held every commit.
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
+    /// What the write sets that were rolled back since the last checkpoint would take in a replay.
+    rolled_back_bytes: usize,
+    footprint: Footprint,
+    footprint_limit_bytes: usize,
     last_census: Option<LastCensus>,
 }
 
@@ -94,7 +109,7 @@ impl Store {
     ) -> Result<(Arc<Store>, LogTask)> {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
-        let found = Recovered::read(&log_path, identity, &pages)?;
+        let found = Recovered::read(&log_path, identity, &pages, &|_| {})?;
         let files = Files::open(folder, Disk::new(settings.medium), other_copy)?;
         let (logged, extent) = match found {
             Found::Sound(logged, extent) => (logged, Some(extent)),
@@ -116,6 +131,8 @@ impl Store {
         let (log, task) = LogWriter::open(&log_path, from, logged.applied(), files.clone(), settings.short_tail_bytes)?;
         let open = OpenTransactions::default();
         let state = State {
+            footprint: Footprint::of(&logged.manifest),
+            footprint_limit_bytes: usize::MAX,
             logged,
             log,
             tenure: None,
@@ -123,10 +140,12 @@ impl Store {
             open,
             sweep: 0,
             inline_bytes: 0,
+            rolled_back_bytes: 0,
             last_census: None,
             last_rewrite_job: 0,
             log_repair_job: 0,
             refreshed_at: None,
+            refresh_asked_at: None,
         };
         let store = Store {
             identity,
@@ -136,6 +155,7 @@ impl Store {
             pages,
             permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
             file_numbers: AtomicU32::new(0),
+            manifest_bytes_read: AtomicU64::new(0),
             inline_budget_bytes: settings.inline_budget_bytes,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
@@ -144,6 +164,11 @@ impl Store {
             state: Mutex::new(state),
         };
         Ok((Arc::new(store), task))
+    }
+
+    /// From now on, refuses the statements that would leave a process of this size without room for queries.
+    pub fn keep_within(&self, memory_cap_bytes: usize) {
+        self.state.lock().footprint_limit_bytes = Footprint::limit_within(memory_cap_bytes);
     }
 
     pub fn identity(&self) -> Identity {
@@ -235,10 +260,11 @@ impl Store {
             return Ok(prepared);
         }
         let work = state.work.get(&txn).ok_or_else(work_lost)?;
-        let mut tables = work.writes_of(statements, |_| true)?;
+        let counted = work.counting(statements)?;
         drop(state);
+        let mut tables = counted.writes(|_| true, &self.pages)?;
         for (storage, writes) in &mut tables {
-            conflicts::reconcile(&|file| self.entry(*storage, file), writes)?;
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
         writes.check_size()?;
@@ -260,6 +286,16 @@ impl Store {
     /// Whether a transaction's unprepared work deletes or moves any row.
     pub fn changes_rows(&self, txn: TxnId) -> bool {
         self.state.lock().work.get(&txn).is_some_and(Transaction::changes_rows)
+    }
+
+    /// Lets the zones and bitmaps of a primary's write set leave memory. May write to the disk.
+    pub fn place_prepared(&self, writes: &WriteSet) {
+        writes.place(&self.pages);
+    }
+
+    /// The same for a primary's changes.
+    pub fn place_work(&self, update: &WorkUpdate) {
+        update.changes.iter().for_each(|(_, change)| change.place(&self.pages));
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -367,6 +403,17 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
+    pub(crate) fn admit_file(&self, earlier: usize) -> Result<()> {
+        let state = &mut *self.state.lock();
+        state.footprint.admit_file(earlier, state.footprint_limit_bytes)
+    }
+
+    /// For one statement's deletes from so many files.
+    pub(crate) fn admit_deletes(&self, files: usize, earlier: usize) -> Result<()> {
+        let state = &mut *self.state.lock();
+        state.footprint.admit_deletes(files, earlier, state.footprint_limit_bytes)
+    }
+
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {
         let mut state = self.state.lock();
         let fits = state.inline_bytes + bytes <= self.inline_budget_bytes;
@@ -381,10 +428,32 @@ impl Store {
     /// been damaged under this process. It does so rarely, so that two readers cannot keep spoiling each other's reads.
     pub fn refresh_log(&self) {
         let mut state = self.state.lock();
-        if state.refreshed_at.is_none_or(|at| at.elapsed() >= REFRESH_AT_MOST_EVERY) && !self.is_rewriting(&state) {
+        let log_bytes = self.progress.borrow().flushed.1.offset;
+        let pause = REFRESH_AT_MOST_EVERY.max(Duration::from_secs(log_bytes / SLOW_READER_BYTES_A_SECOND));
+        let is_first_try = state.refresh_asked_at.replace(Instant::now()).is_none_or(|at| at.elapsed() >= pause);
+        if is_first_try && log_bytes > LONG_LOG_BYTES {
+            return;
+        }
+        if state.refreshed_at.is_none_or(|at| at.elapsed() >= pause) && !self.is_rewriting(&state) {
             state.refreshed_at = Some(Instant::now());
             state.rewrite_log(self.identity);
         }
+    }
+
+    /// Returns once no checkpoint is being written, or the log has failed.
+    pub async fn checkpointed(&self) {
+        let job = self.state.lock().last_rewrite_job;
+        let mut progress = self.progress.clone();
+        let _ = progress.wait_for(|progress| progress.jobs_flushed >= job || progress.error.is_some()).await;
+    }
+
+    /// Grows while a long manifest is being read or written: a sign of life for a commit that waits behind it.
+    pub fn manifest_bytes_handled(&self) -> u64 {
+        self.manifest_bytes_read.load(Ordering::Relaxed) + self.progress.borrow().stepped_bytes
+    }
+
+    pub(crate) fn note_manifest_read(&self, bytes: u64) {
+        self.manifest_bytes_read.fetch_add(bytes, Ordering::Relaxed);
     }
 
     fn is_rewriting(&self, state: &State) -> bool {
@@ -441,7 +510,9 @@ impl Store {
             .settle(&self.pages, |storage, file, rows| self.state.lock().logged.manifest.settle(storage, file, rows))?;
         let mut state = self.state.lock();
         state.inline_bytes = state.count_inline_bytes();
-        if !self.is_rewriting(&state) && self.progress.borrow().is_due_for_rewrite {
+        state.footprint = state.count_footprint();
+        let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MOST_ROLLED_BACK_BYTES;
+        if is_due && !self.is_rewriting(&state) {
             state.rewrite_log(self.identity);
         }
         Ok(())
@@ -587,7 +658,9 @@ impl CommitStore for &Store {
 
     fn discard_ended(&mut self, open: &OpenTransactions) {
         let mut state = self.state.lock();
-        state.logged.prepared.retain(|txn, _| !open.has_ended(*txn));
+        let rolled_back = state.logged.prepared.extract_if(.., |txn, _| open.has_ended(*txn));
+        let bytes: usize = rolled_back.map(|(_, writes)| writes.resident_bytes()).sum();
+        state.rolled_back_bytes += bytes;
         state.work.retain(|txn, _| !open.has_ended(*txn));
         state.open.clone_from(open);
     }
@@ -626,6 +699,13 @@ impl State {
     fn rewrite_log(&mut self, identity: Identity) {
         self.log.queue(Work::Rewrite(self.logged.checkpoint(identity)), self.logged.applied());
         self.last_rewrite_job = self.log.jobs_queued;
+        self.rolled_back_bytes = 0;
+    }
+
+    fn count_footprint(&self) -> Footprint {
+        let mut footprint = Footprint::of(&self.logged.manifest);
+        self.work.values().for_each(|work| work.add_to(&mut footprint));
+        footprint
     }
 
     fn count_inline_bytes(&self) -> usize {

@@ -1,0 +1,84 @@
+//! Bounds the part of a copy's state that is never paged out.
+//!
+//! That is some hundreds of bytes for each file and each partition, and a hundred for each statement's deletes from a
+//! file until the horizon passes them. It is recounted each second, and in between only grows. A statement that would
+//! add to it beyond the limit is refused, and all else goes on: queries, compaction, DROP and TRUNCATE.
+//!
+//! Invariant: the limit leaves room for two manifests, which a copy has while it takes another's.
+
+use model::{Result, SqlError, SqlState};
+
+use crate::manifest::Manifest;
+use crate::write_set::TableWrites;
+
+const TABLE_BYTES: usize = 600;
+const FILE_BYTES: usize = 600;
+const DELETE_BYTES: usize = 120;
+/// The last part of the limit is kept for transactions that write little, so that one load does not stop all writes.
+const RESERVE_DIVISOR: usize = 6;
+const FEW_WRITES: usize = 8;
+const MANY_STATEMENTS: usize = 1000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Footprint {
+    tables: usize,
+    files: usize,
+    deletes: usize,
+}
+
+impl Footprint {
+    pub fn limit_within(memory_cap_bytes: usize) -> usize {
+        memory_cap_bytes / 5 * 2
+    }
+
+    pub fn of(manifest: &Manifest) -> Footprint {
+        let mut footprint = Footprint::default();
+        for entries in manifest.storages().map(|storage| manifest.entries_of(storage)) {
+            footprint.tables += 1;
+            footprint.files += entries.len();
+            footprint.deletes += entries.iter().map(|entry| entry.deletes.len()).sum::<usize>();
+        }
+        footprint
+    }
+
+    pub fn add_writes(&mut self, writes: &TableWrites) {
+        self.tables += 1;
+        self.files += writes.added.len();
+        self.deletes += writes.deleted.len() + writes.replaced.len() + writes.patched.len();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.tables * TABLE_BYTES + self.files * FILE_BYTES + self.deletes * DELETE_BYTES
+    }
+
+    /// `earlier` is how many statements and files the transaction has behind it.
+    pub fn admit_file(&mut self, earlier: usize, limit_bytes: usize) -> Result<()> {
+        if self.is_full(earlier, limit_bytes) {
+            return Err(self.refusal());
+        }
+        self.files += 1;
+        Ok(())
+    }
+
+    /// Deleting rows is a way to be rid of files, so it is refused only if deletes are a good part of the trouble.
+    pub fn admit_deletes(&mut self, files: usize, earlier: usize, limit_bytes: usize) -> Result<()> {
+        let is_for_deletes = self.deletes * DELETE_BYTES > limit_bytes / 8 || earlier >= MANY_STATEMENTS;
+        if self.is_full(earlier, limit_bytes) && is_for_deletes {
+            return Err(self.refusal());
+        }
+        self.deletes += files;
+        Ok(())
+    }
+
+    fn is_full(&self, earlier: usize, limit_bytes: usize) -> bool {
+        let reserved_bytes = if earlier < FEW_WRITES { 0 } else { limit_bytes / RESERVE_DIVISOR };
+        self.bytes() > limit_bytes - reserved_bytes
+    }
+
+    fn refusal(&self) -> SqlError {
+        let Footprint { files, deletes, .. } = self;
+        SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a segment has no memory to keep track of more changes")
+            .detail(format!("It has {files} files, and {deletes} deletes that some transaction does not see."))
+            .hint("End long transactions, drop tables or partitions, or raise segment_memory.")
+    }
+}
