@@ -6,7 +6,7 @@
 //! The work on a file is wasted if an UPDATE patches it meanwhile. CLUSTER must end all the same, so after a step that
 //! raced with an UPDATE or a DELETE, it takes the lock before the next step begins.
 //!
-//! Invariant: a table has at most one compaction at a time.
+//! Invariant: a table has at most one compaction at a time, and none costs another transaction a deadlock.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -59,7 +59,8 @@ struct Step {
 
 impl Leader {
     /// Puts the rows that the table has now completely in its declared order. Readers and loads go on meanwhile.
-    pub async fn cluster(self: &Arc<Self>, table: &Table) -> Result<()> {
+    /// `session` holds the caller's advisory locks, if it has any.
+    pub async fn cluster(self: &Arc<Self>, table: &Table, session: Option<TxnId>) -> Result<()> {
         // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
         let turn = self.begin();
         self.while_leading(self.compactions.acquire(turn.id(), self.root_of(table.id), LockMode::Exclusive)).await?;
@@ -69,7 +70,11 @@ impl Leader {
             let mut locks_first = false;
             while !segments.is_empty() {
                 let effort = Effort::Cluster { sort_before, locks_first };
-                let step = self.compact_once(table.id, storage, &segments, effort).await?;
+                let step = match self.compact_once(table.id, storage, &segments, effort, session).await {
+                    // It has let go of its locks. Only the caller's own could close the same cycle again.
+                    Err(error) if error.state == SqlState::DEADLOCK_DETECTED && session.is_none() => continue,
+                    step => step?,
+                };
                 segments = step.rewritten;
                 locks_first = step.has_raced;
             }
@@ -78,12 +83,16 @@ impl Leader {
     }
 
     /// Merges this table's small and mostly deleted files now, rather than when the background job gets to it.
-    pub async fn compact(self: &Arc<Self>, table: &Table) -> Result<()> {
+    pub async fn compact(self: &Arc<Self>, table: &Table, session: Option<TxnId>) -> Result<()> {
         for storage in table.storages() {
             let mut segments = segments_of(table);
             for _ in 0..MOST_ROUNDS {
                 if !segments.is_empty() {
-                    segments = self.compact_once(table.id, storage, &segments, Effort::Vacuum).await?.rewritten;
+                    segments = match self.compact_once(table.id, storage, &segments, Effort::Vacuum, session).await {
+                        // PostgreSQL's VACUUM too leaves what an open transaction is using.
+                        Err(error) if error.state == SqlState::DEADLOCK_DETECTED => break,
+                        step => step?.rewritten,
+                    };
                 }
             }
         }
@@ -148,7 +157,7 @@ impl Leader {
         let segments = segments_of(table);
         for storage in table.storages() {
             if !done.contains(&storage)
-                && self.compact_once(table.id, storage, &segments, Effort::Background).await?.rewritten.is_empty()
+                && self.compact_once(table.id, storage, &segments, Effort::Background, None).await?.rewritten.is_empty()
             {
                 done.insert(storage);
             }
@@ -161,7 +170,7 @@ impl Leader {
         due.shuffle(&mut rand::rng());
         let began = Instant::now();
         for (storage, segments) in due.into_iter().take_while(|_| began.elapsed() < LONGEST_TURN) {
-            if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background).await {
+            if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background, None).await {
                 tracing::info!("gave up a compaction of {}: {error}", table.name.name);
             }
         }
@@ -200,9 +209,12 @@ impl Leader {
         storage: StorageId,
         segments: &BTreeSet<SegmentId>,
         effort: Effort,
+        session: Option<TxnId>,
     ) -> Result<Step> {
         let table = self.root_of(table);
         let transaction = self.begin();
+        self.locks.give_way(transaction.id());
+        session.inspect(|session| transaction.pair_with(*session));
         transaction.wait_out_drain().await;
         match effort {
             Effort::Cluster { locks_first: true, .. } => drop(self.lock_storage(&transaction, table, storage).await?),

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the waits-for graph has no cycle. Only a new wait can close one, so the search runs then, and no timer
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
-//! the queue. Any other costs the newest waiter its transaction.
+//! the queue. A compaction that is part of one gives way. Any other costs the newest waiter its transaction.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// The locks that a transaction had at some moment.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
 
 impl HeldLocks {
@@ -47,9 +47,36 @@ impl LockManager {
     /// Dropping the future leaves the queue.
     pub async fn acquire(&self, txn: TxnId, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
         let object = object.into();
-        let granted = self.table.lock().request(txn, object, mode)?;
-        let _place = QueuePlace { manager: self, txn, object };
-        granted.await.map_err(|_| SqlError::internal("a transaction ended while it waited for a lock"))
+        let (ticket, granted) = self.table.lock().request(txn, object, mode)?;
+        let _place = QueuePlace { manager: self, ticket, object };
+        granted.await.unwrap_or_else(|_| Err(SqlError::interrupted("a request for a lock was withdrawn or repeated")))
+    }
+
+    /// Returns whether it was granted at once. Nobody ever sees it waiting.
+    pub fn try_acquire(&self, txn: TxnId, object: Lockable, mode: LockMode) -> bool {
+        let mut table = self.table.lock();
+        let (ticket, mut granted) = table.enqueue(txn, object, mode);
+        table.leave_queue(ticket, object);
+        granted.try_recv().is_ok()
+    }
+
+    /// Has this transaction's wait fail, rather than another's, if they deadlock.
+    pub fn give_way(&self, txn: TxnId) {
+        self.table.lock().giving_way.insert(txn);
+    }
+
+    /// Makes a transaction a holder of its partner's locks too, so that they last until it has ended.
+    pub fn share_partners_locks(&self, txn: TxnId) {
+        let table = &mut *self.table.lock();
+        let Some(partner) = table.partners.get(&txn) else { return };
+        for object in table.objects_of.get(partner).cloned().unwrap_or_default() {
+            if let Some(lock) = table.locks.get_mut(&object)
+                && let Some(modes) = lock.holders.get(partner).cloned()
+            {
+                lock.holders.entry(txn).or_default().extend(modes);
+                table.objects_of.entry(txn).or_default().insert(object);
+            }
+        }
     }
 
     /// Notes that two transactions are of one session, so that neither can end while the other waits.
@@ -74,7 +101,9 @@ impl LockManager {
 
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
-        self.table.lock().partners.retain(|a, b| *a != txn && *b != txn);
+        let mut table = self.table.lock();
+        table.partners.retain(|a, b| *a != txn && *b != txn);
+        table.giving_way.remove(&txn);
     }
 
     /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
@@ -96,15 +125,19 @@ impl LockManager {
     }
 }
 
+/// Tells a request from its repetition, which a standby sends if its connection is reset.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Ticket(u64);
+
 struct QueuePlace<'a> {
     manager: &'a LockManager,
-    txn: TxnId,
+    ticket: Ticket,
     object: Lockable,
 }
 
 impl Drop for QueuePlace<'_> {
     fn drop(&mut self) {
-        self.manager.table.lock().leave_queue(self.txn, self.object);
+        self.manager.table.lock().leave_queue(self.ticket, self.object);
     }
 }
 
@@ -115,6 +148,8 @@ struct LockTable {
     objects_of: HashMap<TxnId, HashSet<Lockable>>,
     /// A session holds its advisory locks in a transaction of their own. This pairs it with the one that writes, both ways.
     partners: HashMap<TxnId, TxnId>,
+    giving_way: HashSet<TxnId>,
+    last_ticket: Ticket,
 }
 
 #[derive(Default)]
@@ -127,30 +162,56 @@ struct Lock {
 struct Waiter {
     txn: TxnId,
     mode: LockMode,
-    wake: oneshot::Sender<()>,
+    ticket: Ticket,
+    wake: oneshot::Sender<Result<()>>,
 }
 
+type Request = (Ticket, oneshot::Receiver<Result<()>>);
+
 impl LockTable {
-    fn request(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Result<oneshot::Receiver<()>> {
+    fn enqueue(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Request {
         let (wake, granted) = oneshot::channel();
+        self.last_ticket.0 += 1;
+        let ticket = self.last_ticket;
+        let waiter = Waiter { txn, mode, ticket, wake };
         self.objects_of.entry(txn).or_default().insert(object);
         self.update(object, |lock| {
+            if let Some(earlier) = lock.queue.iter_mut().find(|other| other.txn == txn && other.mode == mode) {
+                *earlier = waiter;
+                return;
+            }
             // Those in the queue may be waiting for this very holder, so it must not wait behind them.
             let position = if lock.holders.contains_key(&txn) { 0 } else { lock.queue.len() };
-            lock.queue.insert(position, Waiter { txn, mode, wake });
+            lock.queue.insert(position, waiter);
         });
+        (ticket, granted)
+    }
+
+    fn request(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Result<Request> {
+        let (ticket, granted) = self.enqueue(txn, object, mode);
         let is_waiting = self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn);
         while is_waiting && let Some(cycle) = self.cycle_through(txn) {
-            if !cycle.iter().any(|member| self.jump_queue(*member)) {
-                self.leave_queue(txn, object);
+            if !cycle.iter().any(|member| self.jump_queue(*member)) && !self.fail_one_that_gives_way(&cycle) {
+                self.leave_queue(ticket, object);
                 return Err(deadlock(&cycle));
             }
         }
-        Ok(granted)
+        Ok((ticket, granted))
     }
 
-    fn leave_queue(&mut self, txn: TxnId, object: Lockable) {
-        self.update(object, |lock| lock.queue.retain(|waiter| waiter.txn != txn));
+    fn leave_queue(&mut self, ticket: Ticket, object: Lockable) {
+        self.update(object, |lock| lock.queue.retain(|waiter| waiter.ticket != ticket));
+    }
+
+    /// Returns whether the cycle had one.
+    fn fail_one_that_gives_way(&mut self, cycle: &[TxnId]) -> bool {
+        let gives_way =
+            |(object, position): &(Lockable, usize)| self.giving_way.contains(&self.locks[object].queue[*position].txn);
+        let Some((object, position)) = cycle.iter().filter_map(|member| self.wait_of(*member)).find(gives_way) else {
+            return false;
+        };
+        self.update(object, |lock| _ = lock.queue.remove(position).map(|it| it.wake.send(Err(deadlock(cycle)))));
+        true
     }
 
     /// Changes a lock, and then grants it to whoever no longer has to wait.
@@ -240,7 +301,7 @@ impl Lock {
             held.push(waiter.mode);
         }
         // A waiter that has just given up holds the lock until its transaction ends, which harms nobody.
-        let _ = waiter.wake.send(());
+        let _ = waiter.wake.send(Ok(()));
     }
 }
 
@@ -371,6 +432,44 @@ mod tests {
         let mut queued_behind_drop = waits(&locks, 3, 7, Append);
         let _closes_cycle = waits(&locks, 1, 8, Modify);
         assert!(is_granted(&mut queued_behind_drop));
+    }
+
+    #[test]
+    fn a_repeated_request_keeps_its_place_when_the_first_is_dropped() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Modify);
+        let first = waits(&locks, 2, 7, Modify);
+        let _later = waits(&locks, 3, 7, Modify);
+        let mut repeated = waits(&locks, 2, 7, Modify);
+        drop(first);
+        locks.release_all(txn(1));
+        assert!(is_granted(&mut repeated));
+    }
+
+    #[test]
+    fn a_compaction_gives_way_to_the_wait_that_closes_its_cycle() {
+        let locks = LockManager::default();
+        locks.give_way(txn(2));
+        holds(&locks, 1, 8, Modify);
+        holds(&locks, 2, 7, Modify.intention());
+        let compaction = waits(&locks, 2, 8, Modify);
+        let mut user = waits(&locks, 1, 7, Modify);
+        assert_eq!(compaction.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+        locks.release_all(txn(2));
+        assert!(is_granted(&mut user));
+    }
+
+    #[test]
+    fn a_commit_keeps_its_sessions_locks_after_their_holder_has_ended() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Exclusive);
+        locks.pair(txn(2), txn(1));
+        let mut next = waits(&locks, 3, 7, Exclusive);
+        locks.share_partners_locks(txn(2));
+        locks.release_all(txn(1));
+        assert!(!is_granted(&mut next));
+        locks.release_all(txn(2));
+        assert!(is_granted(&mut next));
     }
 
     #[test]

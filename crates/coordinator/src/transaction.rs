@@ -61,6 +61,7 @@ impl Leader {
             id: TxnId { term: self.term(), sequence },
             is_in_doubt: false,
             has_started: false.into(),
+            last_release: Mutex::default(),
         }
     }
 
@@ -111,6 +112,8 @@ pub struct Transaction {
     is_in_doubt: bool,
     /// Whether it has been let past [`Transaction::wait_out_drain`].
     has_started: AtomicBool,
+    /// The number of the latest call of [`Transaction::release_locks_since`].
+    last_release: Mutex<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -150,6 +153,16 @@ impl Transaction {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
     }
 
+    /// Returns whether the lock was free.
+    pub fn try_lock(&self, object: Lockable, mode: LockMode) -> bool {
+        self.leader.locks.try_acquire(self.id, object, mode)
+    }
+
+    /// Keeps the advisory locks of its session from being given to another until this transaction has ended.
+    pub fn share_partners_locks(&self) {
+        self.leader.locks.share_partners_locks(self.id);
+    }
+
     /// Lets the search for deadlocks know that `other` is of the same session.
     pub fn pair_with(&self, other: TxnId) {
         self.leader.locks.pair(self.id, other);
@@ -160,9 +173,14 @@ impl Transaction {
     }
 
     /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
-    /// was written since then.
-    pub fn release_locks_since(&self, kept: &HeldLocks) {
-        self.leader.locks.release_since(self.id, kept);
+    /// was written since then. Calls are numbered from one, so that one which comes again frees no later lock. Zero is
+    /// from an older build, which never repeats one.
+    pub fn release_locks_since(&self, kept: &HeldLocks, number: u64) {
+        let mut last = self.last_release.lock();
+        if number == 0 || number > *last {
+            *last = number;
+            self.leader.locks.release_since(self.id, kept);
+        }
     }
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.

@@ -48,6 +48,8 @@ pub struct ReadView {
     pub snapshot: Snapshot,
     /// Whether the snapshot was taken for this statement.
     pub is_fresh: bool,
+    /// A later snapshot, whose commits the segments must have applied if the statement asks what has changed since its own.
+    pub later: Option<Snapshot>,
     pub catalog: Catalog,
     pub work: Arc<Work>,
     /// `None` until the transaction takes a lock or writes.
@@ -73,6 +75,10 @@ impl ReadView {
     pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
         let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
         let own = self.txn.map(|txn| OwnWrites { txn, current, earlier, is_mirrored: self.is_mirrored });
-        self.snapshot.stamp(segment, route, own)
+        let mut stamp = self.snapshot.stamp(segment, route, own);
+        if let Some(later) = &self.later {
+            stamp.last_commit = later.stamp(segment, route, None).last_commit;
+        }
+        stamp
     }
 }

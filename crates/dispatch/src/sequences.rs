@@ -157,12 +157,25 @@ impl Served {
     }
 
     async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
+        self.view.leader.use_sequence(self.view.name_of(sequence), operation, self.view.txn).await
+    }
+}
+
+impl ReadView {
+    fn name_of(&self, sequence: &Arc<Sequence>) -> SequenceRef {
         let defines_it = |change: &CatalogChange| match change {
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.id() == sequence.id,
             _ => false,
         };
-        let is_own = self.view.work.catalog.iter().any(defines_it);
-        let named = if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) };
-        self.view.leader.use_sequence(named, operation).await
+        let is_own = self.work.catalog.iter().any(defines_it);
+        if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) }
+    }
+
+    /// Starts the counter of `new`, which is about to replace `old`, where that of `old` stands. The transaction has
+    /// locked the sequence, so nobody else moves either.
+    pub async fn continue_sequence(&self, old: &Arc<Sequence>, new: &Arc<Sequence>) -> Result<()> {
+        let (_, position) = self.leader.use_sequence(self.name_of(old), CounterOperation::Read, self.txn).await?;
+        let new = SequenceRef::Own(new.clone());
+        self.leader.use_sequence(new, CounterOperation::Set(position), self.txn).await.map(drop)
     }
 }

@@ -177,12 +177,13 @@ impl LeaderHandle {
         Ok(self.ask(|link| GetStatus { link: link.id, term, count }).await?.0)
     }
 
-    pub async fn compact(&self, table: &Arc<Table>) -> Result<()> {
-        self.ask(|link| Compact { link: link.id, table: table.clone() }).await.map(drop)
+    /// `session` holds the caller's advisory locks, if it has any.
+    pub async fn compact(&self, table: &Arc<Table>, session: Option<TxnId>) -> Result<()> {
+        self.ask(|link| Compact { link: link.id, table: table.clone(), session }).await.map(drop)
     }
 
-    pub async fn cluster(&self, table: &Arc<Table>) -> Result<()> {
-        self.ask(|link| Cluster { link: link.id, table: table.clone() }).await.map(drop)
+    pub async fn cluster(&self, table: &Arc<Table>, session: Option<TxnId>) -> Result<()> {
+        self.ask(|link| Cluster { link: link.id, table: table.clone(), session }).await.map(drop)
     }
 
     /// Returns the values that were drawn, if any, and the sequence's position afterwards.
@@ -190,8 +191,9 @@ impl LeaderHandle {
         &self,
         sequence: SequenceRef,
         operation: CounterOperation,
+        txn: Option<TxnId>,
     ) -> Result<(Vec<Run>, Position)> {
-        let request = |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation };
+        let request = |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn };
         if !matches!(operation, CounterOperation::Set(_)) {
             return Ok(self.ask(request).await?.0);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Demand;
-use coordinator::{Attestation, Changes, HeldLocks, ReadPreference, Roster, Route};
+use coordinator::{Attestation, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -202,8 +202,12 @@ requests! {
     "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, patience: Option<Duration> } -> bool = |_, table| {
         let transaction = table.transaction(txn)?;
         let transaction = transaction.read().await;
+        let transaction = transaction.as_ref().ok_or_else(transaction_lost)?;
+        if patience == Some(Duration::ZERO) {
+            return Ok(transaction.try_lock(object, mode));
+        }
         // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
-        let granted = tokio::task::unconstrained(transaction.as_ref().ok_or_else(transaction_lost)?.lock(object, mode));
+        let granted = tokio::task::unconstrained(transaction.lock(object, mode));
         Ok(tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
     }
 
@@ -214,9 +218,9 @@ requests! {
         Ok(())
     }
 
-    /// It must not be repeated, or be overtaken by a later [`Lock`], whose lock it would release.
-    "leader.release_locks": ReleaseLocks { txn: TxnId, kept: HeldLocks } -> () = |_, table| {
-        table.transaction(txn)?.read().await.as_ref().ok_or_else(transaction_lost)?.release_locks_since(&kept);
+    /// It must be answered before a later [`Lock`] is sent, whose lock it would release. A repetition does nothing.
+    "leader.release_locks": ReleaseLocks { txn: TxnId, kept: HeldLocks, number: u64 } -> () = |_, table| {
+        table.transaction(txn)?.read().await.as_ref().ok_or_else(transaction_lost)?.release_locks_since(&kept, number);
         Ok(())
     }
 
@@ -238,6 +242,12 @@ requests! {
     "leader.commit": Commit { txn: TxnId, changes: Changes, changed_rows: Vec<(StorageId, u64)> }
         -> Result<CommitNumber> = |server, table| {
         let transaction = table.transaction(txn)?.write().await.take().ok_or_else(transaction_lost)?;
+        // The commit goes on if the link ends, so it needs the advisory locks as its own. A link's leases are all
+        // removed before any is released, so if this one is still there, so were those locks.
+        transaction.share_partners_locks();
+        if table.transaction(txn).is_err() {
+            return Ok(Err(transaction_lost()));
+        }
         let outcome = transaction.commit(changes).await;
         if let Ok(commit) = outcome {
             let mut row_counts = server.row_counts.lock();
@@ -256,18 +266,45 @@ requests! {
     "leader.resolve": Resolve { txn: TxnId } -> TxnStatus = |server, _| { server.leader.resolve(txn).await }
 
     /// Drawing values twice only skips some. Setting the count must not be repeated, since others may have drawn meanwhile.
-    "leader.count": Count { sequence: SequenceRef, operation: CounterOperation } -> (Vec<Run>, Position) = |server, _| {
-        server.counters.run(sequence, operation).await
+    "leader.count": Count { sequence: SequenceRef, operation: CounterOperation, txn: Option<TxnId> }
+        -> (Vec<Run>, Position) = |server, table| {
+        let _own_transaction = match (&sequence, operation) {
+            (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
+            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn).await?,
+        };
+        server.counters.run(sequence, operation, txn).await
     }
 
-    "leader.compact": Compact { table: Arc<Table> } -> () = |server, _| { server.leader.compact(&table).await }
+    "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId> } -> () = |server, _| {
+        server.leader.compact(&table, session).await
+    }
 
-    "leader.cluster": Cluster { table: Arc<Table> } -> () = |server, _| { server.leader.cluster(&table).await }
+    "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId> } -> () = |server, _| {
+        server.leader.cluster(&table, session).await
+    }
 
     /// As with [`Commit`], only the inner result is the outcome.
     "leader.change_layout": ChangeLayout { change: LayoutChange } -> Result<()> = |server, _| {
         Ok(server.leader.change_layout(change).await)
     }
+}
+
+/// Waits for an open ALTER SEQUENCE, and keeps out the next. For a caller without a transaction, returns one that does so.
+async fn keep_definition(
+    server: &Server,
+    table: &LeaseTable,
+    sequence: ObjectId,
+    txn: Option<TxnId>,
+) -> Result<Option<Transaction>> {
+    // A query may outlast its transaction, as that of a cursor does.
+    if let Some(Ok(transaction)) = txn.map(|txn| table.transaction(txn))
+        && let Some(transaction) = &*transaction.read().await
+    {
+        return transaction.lock(sequence, LockMode::Append).await.map(|()| None);
+    }
+    let transaction = server.leader.begin();
+    transaction.lock(sequence, LockMode::Append).await?;
+    Ok(Some(transaction))
 }
 
 async fn find_routes(

@@ -7,19 +7,22 @@
 //! Invariant: no value is given out twice, unless the sequence cycles or is set back. For that, a sequence's commits
 //! are made one after another, by a task that its caller cannot cancel.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use coordinator::{Changes, Leader, LocalLog};
-use model::catalog::{Catalog, CatalogChange, Position, Run, Sequence, SequenceOptions};
-use model::{ObjectId, Result, SqlError, SqlState};
+use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, SequenceOptions};
+use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
+use protocol::TxnStatus;
 
 /// As many as PostgreSQL reserves.
 const LEAST_RESERVE: u64 = 32;
 /// More than any batch has rows.
 const MOST_AT_ONCE: u64 = 1 << 20;
 const MOST_RESERVE: u64 = 1 << 24;
+/// More unused counters than this are left for later commits, so that no record grows too large.
+const MOST_REMOVED_AT_ONCE: usize = 1000;
 /// A failover skips at most one in so many of a sequence's values, unless that is less than the least reserve.
 const RESERVES_IN_A_SEQUENCE: u128 = 1024;
 
@@ -44,6 +47,8 @@ pub(crate) struct Counters {
     leader: Arc<Leader>,
     log: LocalLog,
     counts: Mutex<HashMap<ObjectId, Arc<Generations>>>,
+    /// The counters whose definitions had not committed when they were used, each with the transaction that made it.
+    provisional: Mutex<BTreeMap<Counter, TxnId>>,
 }
 
 type Generations = tokio::sync::Mutex<HashMap<u64, Count>>;
@@ -75,17 +80,21 @@ impl SequenceRef {
 
 impl Counters {
     pub fn new(leader: Arc<Leader>, log: LocalLog) -> Counters {
-        Counters { leader, log, counts: Mutex::default() }
+        Counters { leader, log, counts: Mutex::default(), provisional: Mutex::default() }
     }
 
     pub async fn run(
         self: &Arc<Self>,
         sequence: SequenceRef,
         operation: CounterOperation,
+        txn: Option<TxnId>,
     ) -> Result<(Vec<Run>, Position)> {
         let is_malformed = matches!(&sequence, SequenceRef::Own(own) if own.options.increment == 0 || own.options.min >= own.options.max);
         if is_malformed || matches!(operation, CounterOperation::Advance(count) if count > MOST_AT_ONCE) {
             return Err(SqlError::corrupted("a request for a sequence's values is out of bounds"));
+        }
+        if let (SequenceRef::Own(own), Some(txn)) = (&sequence, txn) {
+            self.provisional.lock().insert(own.counter(), txn);
         }
         let counters = self.clone();
         let task = tokio::spawn(async move { counters.count(&sequence, operation).await });
@@ -139,11 +148,24 @@ impl Counters {
         counts.retain(|id, count| Arc::strong_count(count) > 1 || catalog.counters_of(*id).next().is_some());
         let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&id);
         let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
-        orphans.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+        orphans.take(MOST_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    }
+
+    /// The changes that remove the counters whose definitions were rolled back in this term.
+    fn abandoned_counters(&self) -> Vec<CatalogChange> {
+        let has_ended = |_: &Counter, txn: &mut TxnId| self.leader.status(*txn) != Some(TxnStatus::InProgress);
+        let ended: Vec<_> = self.provisional.lock().extract_if(.., has_ended).take(MOST_REMOVED_AT_ONCE).collect();
+        // It is read after their ends, and so has whatever they committed.
+        let catalog = self.log.read(|state| state.catalog().clone());
+        let is_unused =
+            |counter: &Counter| catalog.sequence(counter.sequence).is_none_or(|it| it.counter() != *counter);
+        let unused = ended.into_iter().map(|(counter, _)| counter).filter(is_unused);
+        unused.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
     }
 
     async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
         let mut changes = self.tidy(catalog);
+        changes.extend(self.abandoned_counters());
         changes.push(CatalogChange::SetCounter(sequence.counter(), Some(position)));
         match self.leader.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {
             // The client's own transaction is in no doubt. At worst, some values are skipped.

@@ -4,6 +4,7 @@
 //! commit is sent at most once, and is called rolled back only on a leader's word, or if it was never sent.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use coordinator::{Changes, HeldLocks, outcome_unknown};
@@ -36,6 +37,7 @@ pub struct Transaction {
     locks: Mutex<HeldLocks>,
     /// Yields whether every release of locks so far was answered. If one was not, it might yet free a later lock.
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
+    releases_made: AtomicU64,
     changed_rows: Vec<(StorageId, u64)>,
 }
 
@@ -50,6 +52,7 @@ impl LeaderHandle {
             lease: Some(lease),
             locks: Mutex::default(),
             releases: Mutex::default(),
+            releases_made: AtomicU64::default(),
             changed_rows: Vec::new(),
         })
     }
@@ -112,12 +115,14 @@ impl Transaction {
     pub fn release_locks_since(&self, kept: &HeldLocks) {
         self.locks.lock().clone_from(kept);
         let link = self.link.clone();
-        let request = ReleaseLocks { link: link.id, txn: self.id, kept: kept.clone() };
+        let txn = self.id;
+        let kept = kept.clone();
         let mut releases = self.releases.lock();
+        let number = self.releases_made.fetch_add(1, Ordering::Relaxed) + 1;
         let earlier = releases.take();
         let release = tokio::spawn(async move {
             let were_answered = if let Some(earlier) = earlier { earlier.await } else { true };
-            were_answered && link.call(request).await.is_ok()
+            were_answered && release(&link, txn, kept, number).await
         });
         *releases = Some(release.map(|joined| joined.unwrap_or(false)).boxed().shared());
     }
@@ -158,6 +163,16 @@ impl Transaction {
                 TxnStatus::InProgress => sleep(RETRY_PAUSE).await,
                 status => return Ok(status),
             }
+        }
+    }
+}
+
+/// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
+async fn release(link: &Link, txn: TxnId, kept: HeldLocks, number: u64) -> bool {
+    loop {
+        match link.call(ReleaseLocks { link: link.id, txn, kept: kept.clone(), number }).await {
+            Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
+            outcome => return outcome.is_ok(),
         }
     }
 }

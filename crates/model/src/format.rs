@@ -46,6 +46,11 @@ crate::formats! {
         140 => IntendAppend,
         141 => IntendModify,
         142 => IntendExclusive,
+        #[since(V2)] 143 => RowShare,
+        #[since(V2)] 144 => ShareUpdate,
+        #[since(V2)] 145 => Share,
+        #[since(V2)] 146 => ShareRow,
+        #[since(V2)] 147 => IntendShareUpdate,
     }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
@@ -75,7 +80,11 @@ crate::formats! {
         #[since(V2)] 63 => is_mirrored: bool,
     }
 
-    enum Since { 0 => Statement(0 => statement: StatementNumber), 1 => Commit(0 => commit: CommitNumber) }
+    enum Since {
+        0 => Statement(0 => statement: StatementNumber),
+        1 => Commit(0 => commit: CommitNumber),
+        #[since(V2)] 2 => Superseded,
+    }
 
     enum Type {
         0 => Unknown,

@@ -32,22 +32,62 @@ pub enum LockMode {
     IntendAppend,
     IntendModify,
     IntendExclusive,
+    /// ROW SHARE. Only LOCK TABLE takes this mode and those after it.
+    RowShare,
+    /// SHARE UPDATE EXCLUSIVE: one at a time, beside any writer.
+    ShareUpdate,
+    /// SHARE: any number, and no writer.
+    Share,
+    /// SHARE ROW EXCLUSIVE: one at a time, and no writer.
+    ShareRow,
+    IntendShareUpdate,
 }
 
 impl LockMode {
     /// The lock that goes with this one, on whatever a partition is in.
     #[must_use]
     pub fn intention(self) -> LockMode {
+        use LockMode::*;
         match self {
-            LockMode::Append | LockMode::IntendAppend => LockMode::IntendAppend,
-            LockMode::Modify | LockMode::IntendModify => LockMode::IntendModify,
-            LockMode::Exclusive | LockMode::IntendExclusive => LockMode::IntendExclusive,
+            Append | RowShare | IntendAppend => IntendAppend,
+            Modify | IntendModify => IntendModify,
+            ShareUpdate | IntendShareUpdate => IntendShareUpdate,
+            Exclusive | Share | ShareRow | IntendExclusive => IntendExclusive,
+        }
+    }
+
+    /// For an intention, the lock that it stands for on some partition. Any other mode is itself.
+    fn intended(self) -> LockMode {
+        use LockMode::*;
+        match self {
+            IntendAppend => Append,
+            IntendModify => Modify,
+            IntendShareUpdate => ShareUpdate,
+            IntendExclusive => Exclusive,
+            other => other,
         }
     }
 
     pub fn conflicts_with(self, other: LockMode) -> bool {
-        let [a, b] = [self, other].map(LockMode::intention);
-        let are_both_intentions = (a, b) == (self, other);
-        !are_both_intentions && (a.max(b) == LockMode::IntendExclusive || a.min(b) == LockMode::IntendModify)
+        use LockMode::*;
+        let are_both_intentions = self.intention() == self && other.intention() == other;
+        match (self.intended(), other.intended()) {
+            _ if are_both_intentions => false,
+            (Exclusive, _) | (_, Exclusive) => true,
+            (RowShare, _) | (_, RowShare) | (Share, Share) => false,
+            (Share | ShareRow, _) | (_, Share | ShareRow) => true,
+            (Modify, Modify) | (ShareUpdate, ShareUpdate) => true,
+            _ => false,
+        }
+    }
+
+    /// A statement takes its locks on one object in this order, so that it holds no weak one while it waits for a stronger.
+    pub fn rank(self) -> (u8, LockMode) {
+        let weakness = match self.intended() {
+            LockMode::Exclusive => 0,
+            LockMode::Append | LockMode::RowShare => 2,
+            _ => 1,
+        };
+        (weakness, self)
     }
 }

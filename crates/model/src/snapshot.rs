@@ -41,4 +41,6 @@ pub enum Since {
     Statement(StatementNumber),
     /// The rows that others have committed after this.
     Commit(CommitNumber),
+    /// Not new rows, but those of the snapshot that others have deleted or updated since it was taken.
+    Superseded,
 }

@@ -291,7 +291,8 @@ impl Logical {
 
     /// Whether it calls a function that has an effect, and so must not be run twice.
     pub fn has_effect(&self) -> bool {
-        self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
+        self.exprs().into_iter().any(|expr| expr.has_effect() || expr.sets_sequence())
+            || self.inputs().into_iter().any(Logical::has_effect)
     }
 
     /// Whether it has parts that PostgreSQL starts one after another, so that a write may store the rows of one

@@ -95,6 +95,11 @@ impl AdvisoryLocks {
         Ok(())
     }
 
+    /// The transaction by which the leader knows them, if there are any.
+    pub fn holder(&self) -> Option<TxnId> {
+        self.holder.as_ref().map(Transaction::id)
+    }
+
     /// Returns whether the session had it.
     pub fn unlock(&mut self, lock: Lock) -> bool {
         let Some(count) = self.of_session.get_mut(&lock) else { return false };

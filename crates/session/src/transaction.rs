@@ -202,6 +202,7 @@ impl Transaction {
             leader: self.leader.clone(),
             snapshot,
             is_fresh,
+            later: None,
             catalog,
             work: self.work.clone(),
             txn: self.id(),

@@ -101,7 +101,7 @@ impl Assertion {
     }
 }
 
-fn scan(
+pub(crate) fn scan(
     table: &Arc<Table>,
     stored: &[TableColumn],
     recent: Option<Recent>,

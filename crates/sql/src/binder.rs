@@ -13,6 +13,8 @@ use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
 use crate::column_names::column_positions;
 use crate::deferred::Deferred;
+use crate::earlier_writes::EarlierWrites;
+use crate::foreign_keys::Referrers;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
 use crate::recorder::Recorder;
@@ -39,6 +41,10 @@ pub struct Bound {
     pub parameter_types: Vec<Type>,
     /// The session takes these, then takes its snapshot, and binds again if the catalog moved meanwhile.
     pub locks: Vec<(ObjectId, LockMode)>,
+    /// The functions, views and foreign keys that gave it its meaning. It does not lock those.
+    pub relied_on: Vec<ObjectId>,
+    /// A sequence that it gives a new counter, which must go on from where the old one stands.
+    pub continued_sequence: Option<ObjectId>,
     /// Some are for FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
     /// Such as `table "t" does not exist, skipping`.
@@ -88,6 +94,12 @@ pub(crate) struct Binder<'a> {
     /// Set until the statement's first WITH, or the place where that would be, has been reached.
     pub may_write_in_with: bool,
     pub has_writes_in_with: bool,
+    pub earlier_writes: EarlierWrites,
+    pub referrers: Vec<Referrers>,
+    /// Whether the write that is being bound changes one row at most, and has made all of its calls by then.
+    pub writes_one_row: bool,
+    pub relied_on: Vec<ObjectId>,
+    pub continued_sequence: Option<ObjectId>,
     pub locks_rows: bool,
     pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
@@ -133,6 +145,11 @@ impl<'a> Binder<'a> {
             targets: Vec::new(),
             may_write_in_with: false,
             has_writes_in_with: false,
+            earlier_writes: EarlierWrites::default(),
+            referrers: Vec::new(),
+            writes_one_row: false,
+            relied_on: Vec::new(),
+            continued_sequence: None,
             sequence_uses: SequenceUses::default(),
             recorder: None,
             declared_places: HashMap::new(),
@@ -199,13 +216,15 @@ impl<'a> Binder<'a> {
                 .collect(),
         };
         // One order for all statements, so that two of them alone cannot deadlock.
-        self.locks.sort();
+        self.locks.sort_by_key(|(object, mode)| (*object, mode.rank()));
         self.locks.dedup();
         Ok(Bound {
             statement,
             parameter_types,
             locks_rows: self.locks_rows && !self.locks.is_empty(),
             locks: self.locks,
+            relied_on: self.relied_on,
+            continued_sequence: self.continued_sequence,
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
@@ -300,7 +319,9 @@ impl<'a> Binder<'a> {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
             Command::Comment(subject, text) => self.comment(subject, text)?,
-            Command::Truncate { names, restarts_identity } => self.truncate(names, *restarts_identity)?,
+            Command::Truncate { names, restarts_identity, cascade } => {
+                self.truncate(names, *restarts_identity, *cascade)?
+            }
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
         })

@@ -118,6 +118,7 @@ pub(crate) enum Command {
         /// Each with whether it was written with ONLY.
         names: Vec<(Name, bool)>,
         restarts_identity: bool,
+        cascade: bool,
     },
     Role(RoleCommand),
     Grant(GrantCommand),
@@ -288,6 +289,8 @@ pub(crate) enum ConstraintRule {
         table: Name,
         referenced: Vec<String>,
         options: ForeignKeyOptions,
+        set_on_delete: Vec<String>,
+        is_unvalidated: bool,
     },
 }
 

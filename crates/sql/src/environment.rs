@@ -32,6 +32,10 @@ pub trait Environment {
     fn runs_calls(&self) -> bool {
         false
     }
+    /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.
+    fn has_fixed_snapshot(&self) -> bool {
+        false
+    }
     /// The setting `check_function_bodies`.
     fn checks_function_bodies(&self) -> bool {
         true

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use expr::Expr;
-use model::catalog::Table;
+use expr::{Column, CompareOp, Expr};
+use model::catalog::{Table, Timing};
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
+use crate::assertion::of_key;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
 use crate::scalar::is_null;
@@ -28,6 +29,20 @@ struct Joined<'a> {
 fn affected_twice() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
         .hint("Ensure that not more than one source row matches any one target row.")
+}
+
+/// Whether a condition holds for one row of the table at most, given a row of the source.
+fn fixes_a_key(table: &Table, target: &Source, on: &Expr) -> bool {
+    let own: Vec<_> = target.fields.iter().chain(&target.hidden).map(|field| field.column.id).collect();
+    let is_given = |value: &Expr| !value.is_volatile() && own.iter().all(|id| !value.columns().contains(id));
+    let conjuncts = on.clone().into_conjuncts();
+    let is_fixed = |column: &Column| {
+        let fixes = |one: &Expr, other: &Expr| one.as_column() == Some(*column) && is_given(other);
+        conjuncts.iter().any(|it| matches!(it, Expr::Compare(CompareOp::Eq, a, b) if fixes(a, b) || fixes(b, a)))
+    };
+    let row = columns_of(&target.fields);
+    let mut keys = table.enforced_keys().filter(|key| key.timing() != Timing::Deferred);
+    keys.any(|key| of_key(table, key, &row).iter().all(is_fixed))
 }
 
 impl Joined<'_> {
@@ -52,6 +67,9 @@ impl Binder<'_> {
         self.level().sources.insert(0, target);
         let on = self.condition(Clause::On, on)?;
         let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
+        self.writes_one_row = source.has_at_most_one_row()
+            && !self.has_deferred(&on)
+            && fixes_a_key(table, &self.level().sources[0], &on);
         let rows = self.plan_join(source, scan, if inserts { Preserved::Left } else { Preserved::Neither }, on)?;
 
         let joined = Joined { table, clauses, address, sources: self.level().sources.clone() };
@@ -62,7 +80,7 @@ impl Binder<'_> {
         if clauses.iter().all(|when| when.action == MergeAction::Nothing) {
             return Ok(Logical::Values { columns: Vec::new(), rows: Vec::new() });
         }
-        self.merge_deletes(&joined, &mut split);
+        self.merge_deletes(&joined, &mut split)?;
         self.merge_updates(&joined, &mut split)?;
         self.merge_inserts(&joined, &mut split)?;
         Ok(self.rejoin(split).0)
@@ -82,12 +100,15 @@ impl Binder<'_> {
         Ok(Expr::Case { branches, otherwise: Box::new(first_of(matched)) })
     }
 
-    fn merge_deletes(&mut self, joined: &Joined, split: &mut Split) {
+    fn merge_deletes(&mut self, joined: &Joined, split: &mut Split) -> Result<()> {
         let (numbers, _) = joined.clauses(|action| (*action == MergeAction::Delete).then_some(()));
         if !numbers.is_empty() {
             let (plan, branch) = self.branch(split, &numbers);
-            split.add(self.delete_rows(joined.found(plan, &branch)), Vec::new());
+            let old = branch.columns(&columns_of(&joined.sources[0].fields));
+            let deleted = self.delete_rows(joined.found(plan, &branch));
+            split.add(self.refuse_referential_actions(deleted, joined.table, &old, None)?, Vec::new());
         }
+        Ok(())
     }
 
     fn merge_updates(&mut self, joined: &Joined, split: &mut Split) -> Result<()> {

@@ -3,21 +3,26 @@
 //! PostgreSQL takes the rows one at a time, so a row may also conflict with an earlier one of the same statement. Here
 //! windows find those rows. "Earlier" goes by the order of VALUES, of ORDER BY or of a series, and is otherwise arbitrary.
 //!
-//! Invariant: the statement holds the table's key lock from before its snapshot, so no conflicting row commits unseen.
+//! PostgreSQL looks for conflicts among the rows as they are now. The snapshot differs from those by the statement's own
+//! [earlier writes](crate::earlier_writes), which are allowed for, and under REPEATABLE READ by what others have committed
+//! since. A proposed row that meets such a change fails with 40001: here if a row has gone, and in the session if one has come.
+//!
+//! Invariant: under READ COMMITTED, the statement holds the table's key lock from before its snapshot, so no conflicting row commits unseen.
 
 use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Constraint, Index, Privileges, Table, Timing};
-use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use model::{LockMode, Result, Since, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
-use plan::logical::{Check, JoinKind, Logical};
+use plan::logical::{Check, JoinKind, Logical, Recent};
 
 use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::column_names::column_position;
+use crate::earlier_writes::Keys;
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
@@ -25,6 +30,8 @@ use crate::write::{Found, NewRows, row_of};
 
 const UPDATE: usize = 0;
 const INSERT: usize = 1;
+/// A guess at how many rows others have changed since a transaction began.
+const SUPERSEDED_ROWS: u64 = 10_000;
 
 fn affected_twice() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
@@ -37,6 +44,11 @@ fn fail(error: &SqlError) -> Result<Expr> {
     expr::call("(fail)", vec![text(error.state.as_str()), text(&error.message)])
 }
 
+/// Raises an error if a condition holds for any row.
+pub(crate) fn refuse_rows(plan: Logical, condition: Expr, error: &SqlError) -> Result<Logical> {
+    Ok(plan.filter(Expr::Case { branches: vec![(condition, fail(error)?)], otherwise: Box::new(Expr::TRUE) }))
+}
+
 fn ascending(expr: Expr) -> SortKey {
     SortKey { expr, descending: false, nulls_first: false }
 }
@@ -45,10 +57,10 @@ fn keys_of(values: &[Column]) -> Vec<Expr> {
     values.iter().map(|value| expr::key_of((*value).into())).collect()
 }
 
-/// The enforced keys that a clause means. Of several over the same columns, the strictest will do.
+/// The keys that a clause means, which are hints too if it names none. Of several over the same columns, the strictest will do.
 fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
     let named: Vec<_> = match arbiter {
-        Arbiter::Any => table.enforced_keys().collect(),
+        Arbiter::Any => table.keys().collect(),
         Arbiter::Columns(names) => {
             let number = |name: &String| Ok(table.columns[column_position(table, name)?].number);
             let numbers = names.iter().map(number).collect::<Result<std::collections::BTreeSet<_>>>()?;
@@ -69,7 +81,7 @@ fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
             }
         },
     };
-    if let Some(hint) = named.iter().find(|key| !table.enforces(key)) {
+    if let Some(hint) = named.iter().find(|key| *arbiter != Arbiter::Any && !table.enforces(key)) {
         return Err(SqlError::unsupported(format!(
             "ON CONFLICT with the key \"{}\", which is not enforced,",
             hint.name
@@ -93,8 +105,8 @@ impl Binder<'_> {
         clause: &ast::OnConflict,
     ) -> Result<NewRows> {
         let arbiters = arbiters(table, &clause.arbiter)?;
-        let Some(key_lock) = table.key_lock() else { return self.store_rows(rows, table) };
-        self.lock(key_lock, LockMode::Modify);
+        let Some(first) = arbiters.first() else { return self.store_rows(rows, table) };
+        self.lock(table.key_lock().unwrap_or(first.id), LockMode::Modify);
         if clause.arbiter != Arbiter::Any {
             self.require_on_rows(table.id, Privileges::SELECT);
         }
@@ -107,6 +119,10 @@ impl Binder<'_> {
             rows.plan = self.attach(rows.plan, [&passes])?.filter(passes);
         }
         self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
+        self.target_of(table).conflict_keys.extend(arbiters.iter().map(|key| key.id));
+        if self.environment.has_fixed_snapshot() {
+            rows = arbiters.iter().try_fold(rows, |rows, key| self.fail_on_superseded_rows(table, rows, key))?;
+        }
         match &clause.update {
             Some((assignments, condition)) => {
                 self.upsert(table, alias, rows, arbiters[0], assignments, condition.as_ref())
@@ -115,12 +131,48 @@ impl Binder<'_> {
         }
     }
 
+    fn fail_on_superseded_rows(&mut self, table: &Arc<Table>, rows: NewRows, key: &Index) -> Result<NewRows> {
+        let (mut scan, stored) = self.scan(table, None);
+        scan.recent = Some(Recent { since: Since::Superseded, estimated_rows: SUPERSEDED_ROWS });
+        let stored = of_key(table, key, &columns_of(&stored.fields));
+        let conflicts = conflict(key, &of_key(table, key, &rows.values), &stored)?;
+        let (plan, is_met) = self.mark_matches(rows.plan, Logical::Scan(scan), conflicts);
+        let message = "could not serialize access due to concurrent update";
+        let plan = refuse_rows(plan, is_met.into(), &SqlError::new(SqlState::SERIALIZATION_FAILURE, message))?;
+        Ok(NewRows { plan, ..rows })
+    }
+
+    /// Adds a column that says whether a row has a match among `others`.
+    pub fn mark_matches(&mut self, plan: Logical, others: Logical, condition: Expr) -> (Logical, Column) {
+        let mark = self.columns.add("has_match", Type::Bool);
+        (plan.join(JoinKind::Mark { mark, test: Expr::TRUE }, others, condition), mark)
+    }
+
+    /// Takes a scan of the table, whose columns are `row`, and leaves out the rows that are gone when `proposed` arrive.
+    fn without_freed_keys(
+        &mut self,
+        mut scan: Logical,
+        row: &[Column],
+        (table, key): (&Table, &Index),
+        proposed: &Logical,
+    ) -> Result<Logical> {
+        for (freed, values) in self.earlier_keys(table, key, proposed, Keys::Freed)? {
+            scan = scan.join(JoinKind::Anti, freed, conflict(key, &of_key(table, key, row), &values)?);
+        }
+        Ok(scan)
+    }
+
     fn insert_new_keys(&mut self, table: &Arc<Table>, mut rows: NewRows, keys: &[&Index]) -> Result<NewRows> {
         for key in keys {
             let (scan, stored) = self.scan(table, None);
-            let stored = of_key(table, key, &columns_of(&stored.fields));
-            let conflicts = conflict(key, &of_key(table, key, &rows.values), &stored)?;
-            rows.plan = rows.plan.join(JoinKind::Anti, Logical::Scan(scan), conflicts);
+            let stored = columns_of(&stored.fields);
+            let scan = self.without_freed_keys(Logical::Scan(scan), &stored, (table, key), &rows.plan)?;
+            let mut taken = vec![(scan, of_key(table, key, &stored))];
+            taken.extend(self.earlier_keys(table, key, &rows.plan, Keys::Taken)?);
+            for (plan, values) in taken {
+                let conflicts = conflict(key, &of_key(table, key, &rows.values), &values)?;
+                rows.plan = rows.plan.join(JoinKind::Anti, plan, conflicts);
+            }
         }
         if !rows.plan.has_at_most_one_row() {
             rows = self.first_of_each_key(table, rows, keys)?;
@@ -182,10 +234,16 @@ impl Binder<'_> {
     ) -> Result<NewRows> {
         self.lock(table.id, LockMode::Modify);
         self.require_on_rows(table.id, Privileges::UPDATE);
-        let NewRows { plan, values, order } = rows;
+        let NewRows { mut plan, values, order } = rows;
+        for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken)? {
+            let conflicts = conflict(key, &of_key(table, key, &values), &taken_values)?;
+            let (marked, is_taken) = self.mark_matches(plan, taken, conflicts);
+            plan = refuse_rows(marked, is_taken.into(), &affected_twice())?;
+        }
         let (plan, is_followed) = self.mark_followed(plan, key, &of_key(table, key, &values), &order)?;
         let (scan, target, address) = self.scan_to_change(table, alias)?;
         let old = columns_of(&target.fields);
+        let scan = self.without_freed_keys(scan, &old, (table, key), &plan)?;
         let conflicts = conflict(key, &of_key(table, key, &values), &of_key(table, key, &old))?;
         let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, &values) }];
         self.level().sources.clone_from(&sources);
@@ -204,15 +262,23 @@ impl Binder<'_> {
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }
+                let changes_a_key = |(position, value): (&usize, &Expr)| {
+                    let number = table.columns[*position].number;
+                    let is_same = key.columns.contains(&number) && *value == branch.column(values[*position]).into();
+                    !is_same && table.keys().any(|other| other.columns.contains(&number))
+                };
+                self.earlier_writes.hides_old_keys = assigned.iter().any(changes_a_key);
                 let address = address.in_branch(&branch);
                 let found = Found { plan, table: table.clone(), address, if_repeated: Some(affected_twice()) };
                 self.replace_rows(found, table, branch.columns(&old), assigned)?
             } else {
                 self.store(plan, table, branch.columns(&values))?
             };
-            if let Logical::Insert { checks, .. } = &mut write {
-                checks.push(Check { violated: branch.column(is_followed).into(), error: affected_twice() });
-            }
+            write.visit_mut(&mut |node| {
+                if let Logical::Insert { checks, .. } = node {
+                    checks.push(Check { violated: branch.column(is_followed).into(), error: affected_twice() });
+                }
+            });
             split.add(write, [columns_of(&row.fields), branch.columns(&ordinals)].concat());
         }
         let (plan, mut values) = self.rejoin(split);

@@ -173,6 +173,7 @@ impl Binder<'_> {
             }
             Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
+                self.relied_on.push(view.id);
                 let (plan, fields) = self.expand_view(view)?;
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
                 (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))

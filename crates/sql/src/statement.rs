@@ -8,7 +8,7 @@ use plan::logical::{CopyIn, Query};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
-use crate::{Assertion, Parsed};
+use crate::{Assertion, Orphans, Parsed};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -132,6 +132,13 @@ pub struct Write {
     pub targets: Vec<Target>,
 }
 
+impl Write {
+    /// Whether PostgreSQL might show a volatile function some of the rows that it has written.
+    pub fn shows_calls_its_rows(&self) -> bool {
+        !matches!(self.verb, WriteVerb::Refresh) && !self.targets.iter().any(|target| target.is_one_row)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Target {
     pub table: Arc<Table>,
@@ -143,6 +150,12 @@ pub struct Target {
     pub keys: Vec<ObjectId>,
     /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.
     pub arbiters: Vec<ObjectId>,
+    /// The keys that ON CONFLICT goes by, hints included.
+    pub conflict_keys: Vec<ObjectId>,
+    /// The statement must fail if it adds to any of these.
+    pub orphans: Vec<Orphans>,
+    /// The statement changes one row at most, and makes all of its calls before that.
+    pub is_one_row: bool,
 }
 
 /// A change to a table's definition for which its rows must be checked or stored anew.

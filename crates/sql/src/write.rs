@@ -184,11 +184,15 @@ impl Binder<'_> {
         let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
                 let mut order = Vec::new();
+                let mut old = None;
+                binder.earlier_writes.is_in_with = !is_for_client;
+                binder.earlier_writes.hides_old_keys = false;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
                         let is_ordered = is_for_client && returning.is_some();
                         let rows =
                             binder.new_rows(&table, columns, rows.as_ref(), is_ordered || on_conflict.is_some())?;
+                        binder.writes_one_row = rows.plan.has_at_most_one_row();
                         let rows = match on_conflict {
                             Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
                             None => binder.store_rows(rows, &table)?,
@@ -198,19 +202,31 @@ impl Binder<'_> {
                         rows.plan
                     }
                     ast::WriteAction::Update { assignments, search } => {
-                        binder.update(&table, alias, assignments, search)?
+                        let found = binder.find_rows(&table, alias, search)?;
+                        let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        binder.update(&table, found, old.clone(), assignments)?
                     }
                     ast::WriteAction::Delete(search) => {
                         let found = binder.find_rows(&table, alias, search)?;
-                        binder.delete_rows(found)
+                        let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        let deleted = binder.delete_rows(found);
+                        binder.refuse_referential_actions(deleted, &table, old, None)?
                     }
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
                 let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
-                let outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                let relied_on = binder.relied_on.len();
+                let mut outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                // A function in RETURNING is called once the row has been written.
+                binder.writes_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);
+                if !is_for_client {
+                    let row = columns_of(&binder.level().sources[0].fields);
+                    let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
+                    outputs.extend(binder.returned_keys(&table, old.as_deref(), new));
+                }
                 if order.is_empty() {
                     return Ok(Rows { plan, outputs });
                 }
@@ -250,12 +266,14 @@ impl Binder<'_> {
         rows: Rows,
         returning: bool,
     ) -> Result<Statement> {
-        let query = self.finish(rows)?;
+        let mut query = self.finish(rows)?;
         if self.has_writes_in_with && query.root.export().is_some() {
             return Err(SqlError::unsupported("writing to files in a statement that has writes in WITH"));
         }
         let changes = std::mem::take(&mut self.changes);
         let mut targets = std::mem::take(&mut self.targets);
+        self.defer_referential_checks(&mut query.root, &mut targets);
+        targets.iter_mut().for_each(|target| target.is_one_row = self.writes_one_row && !self.has_writes_in_with);
         // No part of a statement sees the rows that another part writes.
         targets.iter_mut().filter(|_| self.has_writes_in_with).for_each(|target| target.arbiters.clear());
         Ok(Statement::Write(Write { verb, table, changes, query, returning, targets }))
@@ -274,6 +292,9 @@ impl Binder<'_> {
                 root,
                 keys: Vec::new(),
                 arbiters: Vec::new(),
+                conflict_keys: Vec::new(),
+                orphans: Vec::new(),
+                is_one_row: false,
                 deletes: false,
             });
             self.targets.len() - 1
@@ -479,12 +500,10 @@ impl Binder<'_> {
     fn update(
         &mut self,
         table: &Arc<Table>,
-        alias: Option<&ast::Alias>,
+        found: Found,
+        old: Vec<Column>,
         assignments: &[ast::Assignment],
-        search: &ast::Search,
     ) -> Result<Logical> {
-        let found = self.find_rows(table, alias, search)?;
-        let old = columns_of(&self.level().sources[0].fields);
         let assigned = self.assignments(table, assignments)?;
         let (plan, row) = self.replace_rows(found, table, old, assigned)?;
         let target = &mut self.level().sources[0];
@@ -507,6 +526,7 @@ impl Binder<'_> {
         }
         let table = &if may_move { table.clone() } else { found.table.clone() };
         self.note_new_values(table, is_new);
+        let old = values.clone();
         let mut computed = Vec::new();
         for (position, value) in assigned {
             let column = &table.columns[position];
@@ -515,7 +535,8 @@ impl Binder<'_> {
         }
         found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
         let deleted = self.delete_rows(found);
-        self.checked_insert(deleted.extend(computed), table, values)
+        let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone())?;
+        Ok((self.refuse_referential_actions(plan, table, &old, Some(&values))?, row))
     }
 
     /// The values of a SET list, by the positions of their columns. The table is the level's first source.

@@ -32,6 +32,7 @@ mod settings;
 mod settling;
 mod statement;
 mod store;
+mod superseded;
 mod transaction;
 mod write_set;
 

@@ -17,6 +17,7 @@ use crate::compaction::Goal;
 use crate::conflicts::{self, Move};
 use crate::manifest::{Listing, Manifest};
 use crate::permutation::PermutationBuilder;
+use crate::superseded::{Superseded, all_rows};
 use crate::transaction::{Crowd, Transaction};
 use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
@@ -70,6 +71,7 @@ impl Statement {
         let listed = ids.iter().zip(files.iter());
         let first = match since {
             Since::Statement(first) => first,
+            Since::Superseded => return self.superseded_files(storage),
             Since::Commit(commit) => {
                 let new: HashSet<_> = self.with_transaction(|_, manifest| {
                     let entries = manifest.entries_of(storage).iter();
@@ -90,6 +92,23 @@ impl Statement {
             Some(file)
         };
         Ok(listed.filter_map(narrow).collect())
+    }
+
+    /// The files that hold rows which others have deleted or updated since the snapshot. Their other rows show as deleted.
+    fn superseded_files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+        let Listing { ids, files } = self.listing(storage)?;
+        let txn = self.own()?.txn;
+        let lookup = |file| self.store.entry(storage, file);
+        let mut superseded = Superseded::new(&lookup);
+        let narrow = |(id, file): (&FileId, &VisibleFile)| {
+            let rows = Some(superseded.rows_of(*id, file.summary.rows)).filter(|rows| !rows.is_empty())?;
+            Some(file.deleted.load().map(|deleted| {
+                let hidden =
+                    (all_rows(file.summary.rows) - rows) | deleted.map(Arc::unwrap_or_clone).unwrap_or_default();
+                VisibleFile { deleted: Deleted { settled: None, recent: Some(Arc::new(hidden)) }, ..file.clone() }
+            }))
+        };
+        ids.iter().zip(files.iter()).filter(|(id, _)| id.txn != txn).filter_map(narrow).collect()
     }
 
     /// The rows that this statement has deleted so far, by their file's position in [`Statement::files`].

@@ -1,6 +1,6 @@
 //! What the formulas read: the users' objects and the system's, as one collection.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 
 use model::catalog::{
@@ -35,6 +35,8 @@ pub struct Snapshot {
     constrained: OnceLock<HashMap<ObjectId, ObjectId>>,
     /// The same for each index.
     indexed: OnceLock<HashMap<ObjectId, ObjectId>>,
+    /// The tables at either end of a foreign key.
+    linked: OnceLock<HashSet<ObjectId>>,
 }
 
 impl Snapshot {
@@ -46,6 +48,7 @@ impl Snapshot {
             extents: OnceLock::new(),
             constrained: OnceLock::new(),
             indexed: OnceLock::new(),
+            linked: OnceLock::new(),
         }
     }
 
@@ -85,6 +88,15 @@ impl Snapshot {
         let tables = || constraints(self.catalog.relations()).map(|(table, it)| (it.id(), table.id())).collect();
         let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
         Some((table, table.constraints().find(|constraint| constraint.id() == id)?))
+    }
+
+    /// PostgreSQL keeps a foreign key by triggers at both of its ends, and tools look for one only where they see those.
+    pub(crate) fn has_triggers(&self, table: ObjectId) -> bool {
+        let ends = || {
+            let tables = self.catalog.tables();
+            tables.flat_map(|table| table.foreign_keys.iter().flat_map(|foreign| [table.id, foreign.table])).collect()
+        };
+        self.linked.get_or_init(ends).contains(&table)
     }
 
     /// Each has its table.

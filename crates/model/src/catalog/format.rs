@@ -118,6 +118,8 @@ crate::formats! {
         3 => table: ObjectId,
         4 => referenced: Vec<ColumnNumber>,
         5 => options: ForeignKeyOptions,
+        #[since(V2)] 6 => set_on_delete: Vec<ColumnNumber>,
+        #[since(V2)] 7 => is_unvalidated: bool,
     }
 
     struct ForeignKeyOptions {

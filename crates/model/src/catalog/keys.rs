@@ -1,11 +1,13 @@
 //! Primary, unique and foreign keys.
 //!
 //! A unique key is *enforced* if rows that are equal in it lie on one segment: it includes the distribution key, or the
-//! table is replicated. Any other key, and every foreign key, is a *hint*, which the catalogs show and nothing else uses.
+//! table is replicated. Any other key, and every foreign key, is a *hint*, which forbids no row and changes no query.
 //!
 //! Invariant: no committed state of a table has two rows that are equal in an enforced key.
 
-use super::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
+use std::sync::Arc;
+
+use super::{Catalog, CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
 use crate::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 /// What makes an [`Index`] unique.
@@ -42,6 +44,10 @@ pub struct ForeignKey {
     pub table: ObjectId,
     pub referenced: Vec<ColumnNumber>,
     pub options: ForeignKeyOptions,
+    /// The columns of `ON DELETE SET NULL (...)` or `SET DEFAULT (...)`. None means all of `columns`.
+    pub set_on_delete: Vec<ColumnNumber>,
+    /// NOT VALID. Nothing is checked either way, but a dump must say so, or PostgreSQL would check the rows.
+    pub is_unvalidated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,6 +73,11 @@ impl ReferentialAction {
     /// As PostgreSQL's grammar and catalog abbreviate it.
     pub fn letter(self) -> char {
         ['a', 'r', 'c', 'n', 'd'][self as usize]
+    }
+
+    /// Whether it changes the rows that refer to a key. The others only forbid.
+    pub fn changes_rows(self) -> bool {
+        !matches!(self, Self::NoAction | Self::Restrict)
     }
 
     pub fn sql(self) -> &'static str {
@@ -191,6 +202,17 @@ impl Table {
         let checks = self.checks.iter().map(Constraint::Check);
         let keys = self.indexes.iter().filter_map(Index::as_constraint);
         checks.chain(keys).chain(self.foreign_keys.iter().map(Constraint::Foreign))
+    }
+}
+
+impl Catalog {
+    /// The foreign keys that may refer to rows of this table or partition, each with the table that has it.
+    pub fn foreign_keys_to(&self, id: ObjectId) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        let ancestors = self.ancestors(id);
+        let all = self.tables().flat_map(|table| table.foreign_keys.iter().map(move |foreign| (table, foreign)));
+        all.filter(move |(_, foreign)| {
+            foreign.table == id || ancestors.contains(&foreign.table) || self.ancestors(foreign.table).contains(&id)
+        })
     }
 }
 

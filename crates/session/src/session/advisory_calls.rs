@@ -99,6 +99,7 @@ impl Session {
         let outcome = self.advisory.lock(&self.leader, writer, lock, until, patience).await;
         self.handle.activity().waits_for_lock = false;
         match outcome {
+            // Only a leader of an older build lets a try wait.
             Err(error) if only_tries && error.state == SqlState::DEADLOCK_DETECTED => {
                 self.advisory.roll_back_to(u64::MAX);
                 Ok(Some(false))

@@ -8,6 +8,7 @@ use model::{ObjectId, Result, RoleId, Type, Value};
 use super::Session;
 use crate::provisions::Supply;
 use crate::settings::{self, SERVER_VERSION};
+use crate::transaction::Transaction;
 use crate::xact_id;
 
 pub(crate) struct Environment<'a> {
@@ -68,6 +69,10 @@ impl sql::Environment for Environment<'_> {
 
     fn runs_calls(&self) -> bool {
         true
+    }
+
+    fn has_fixed_snapshot(&self) -> bool {
+        self.session.transaction.as_ref().is_some_and(Transaction::has_fixed_snapshot)
     }
 
     fn checks_function_bodies(&self) -> bool {

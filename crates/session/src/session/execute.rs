@@ -1,10 +1,11 @@
 //! The path from a query string to a statement that is bound, locked and has its snapshot.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use dispatch::{Fields, ReadView, Rows};
 use memory::Reservation;
-use model::catalog::{Catalog, Relation, changed_meanwhile};
+use model::catalog::{CatalogChange, Relation, Volatility};
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
@@ -30,7 +31,23 @@ struct Called {
     /// As they were before the calls, which may have changed them.
     settings: Settings,
     locks: Vec<(ObjectId, LockMode)>,
+    /// What their arguments, and those that are not volatile, see.
+    view: ReadView,
+    /// Whether one may have had an effect, and so must not be made again.
+    is_final: bool,
     memory: Vec<Reservation>,
+}
+
+async fn continue_sequence(id: ObjectId, statement: &Statement, view: &ReadView) -> Result<()> {
+    let Statement::Define { changes, .. } = statement else { return Ok(()) };
+    for change in changes {
+        if let CatalogChange::Replace { old: Relation::Sequence(old), new: Relation::Sequence(new) } = change
+            && new.id == id
+        {
+            view.continue_sequence(old, new).await?;
+        }
+    }
+    Ok(())
 }
 
 impl Session {
@@ -154,6 +171,8 @@ impl Session {
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
         let mut called: Option<Called> = None;
+        // Those that were held when the view was taken.
+        let mut locked: Option<HashSet<_>> = None;
         loop {
             let (mut bound, memory) = match self.bind_again(parsed, &mut called, &view, parameters, &provisions) {
                 (_, Some(shortage)) => {
@@ -165,30 +184,58 @@ impl Session {
             self.routines.check_allows(&bound.statement)?;
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
+                if self.routines.scope.callers_view.is_some() {
+                    return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE in a function that is not volatile"));
+                }
                 self.open_transaction().check_may_lock_rows()?;
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
-            if called.as_ref().is_some_and(|called| called.locks != bound.locks) {
+            if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
             }
-            if needs_locks && called.is_none() {
+            let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
+            if needs_locks && !has_locks {
                 self.handle.activity().waits_for_lock = true;
-                self.lock(&bound.locks, &view).await?;
+                self.take_locks(&bound.locks).await?;
                 self.handle.activity().waits_for_lock = false;
+                locked.get_or_insert_default().extend(bound.locks.iter().copied());
+                if self.open_transaction().has_fixed_snapshot() {
+                    let parsed = called.as_ref().map_or(parsed, |called| &called.parsed);
+                    let binding = (parsed, Parameters::Values(parameters), &provisions);
+                    Box::pin(self.check_definitions_are_current(binding, &bound, &view)).await?;
+                }
                 let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
-                if bound_in != view.catalog {
+                // The results of calls are from before these locks, so the calls are made again.
+                if called.take().is_some() || bound_in != view.catalog {
                     continue;
                 }
             }
             if let Some(call) = bound.call {
                 let settings = self.settings.clone();
-                let first = || Called { parsed: parsed.clone(), settings, locks: bound.locks, memory: Vec::new() };
-                let called = called.get_or_insert_with(first);
-                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &view)).await?;
+                let called = called.get_or_insert_with(|| Called {
+                    parsed: parsed.clone(),
+                    settings,
+                    locks: Vec::new(),
+                    view: view.clone(),
+                    is_final: false,
+                    memory: Vec::new(),
+                });
+                called.locks = bound.locks;
+                called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
+                let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
+                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
                 view = Box::pin(self.view_after_call(&bound.statement, bound.has_volatile_reads, view)).await?;
+                // An inlined volatile function must read what the call has locked as it is now.
+                if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
+                    view = self.view_for(parsed).await?;
+                    called.view = view.clone();
+                }
                 continue;
+            }
+            if let Some(sequence) = bound.continued_sequence {
+                continue_sequence(sequence, &bound.statement, &view).await?;
             }
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
@@ -237,6 +284,8 @@ impl Session {
             return Ok(view.clone());
         }
         let view = self.open_transaction().view_for(statement).await?;
+        // The snapshot may have waited out an election.
+        self.advisory.check_are_held()?;
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
         let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
@@ -250,7 +299,7 @@ impl Session {
     }
 
     /// If there is a shortage, the result was made with placeholders.
-    fn bind(
+    pub(super) fn bind(
         &self,
         parsed: &Parsed,
         view: &ReadView,
@@ -306,31 +355,6 @@ impl Session {
         for &(object, mode) in locks {
             if !writer.lock(object, mode, patience).await? {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
-            }
-        }
-        Ok(())
-    }
-
-    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
-        self.take_locks(locks).await?;
-        let transaction = &*self.open_transaction();
-        // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
-        if transaction.has_fixed_snapshot() {
-            let then = view.snapshot.catalog();
-            let now = transaction.leader.snapshot().await?;
-            let now = now.catalog();
-            let has_changed = |&(object, mode): &(ObjectId, LockMode)| match then.get(object) {
-                Some(relation) => now.get(object) != Some(relation),
-                // A schema, or an object that this transaction has made.
-                None => {
-                    let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);
-                    let dependents = |catalog| Catalog::relations(catalog).filter(names_it);
-                    then.access(object).is_some() != now.access(object).is_some()
-                        || mode == LockMode::Exclusive && dependents(then).ne(dependents(now))
-                }
-            };
-            if locks.iter().any(has_changed) {
-                return Err(changed_meanwhile());
             }
         }
         Ok(())

@@ -8,6 +8,7 @@
 //! the key lock since the snapshot of that check.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dispatch::{Delivery, Fields, ReadView, UnconfirmedKeys};
 use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
@@ -27,7 +28,7 @@ impl Session {
     /// Call once a statement's writes are part of its transaction. It inserted about `rows` into this table. Returns
     /// whether [`Rule::IncrementalKeyCheck`] fired.
     pub(super) async fn check_keys(&mut self, target: &Target, written: &Written, rows: u64) -> Result<bool> {
-        let &Target { ref table, root, ref keys, ref arbiters, deletes } = target;
+        let &Target { ref table, root, ref keys, ref arbiters, deletes, .. } = target;
         let work = &mut self.open_transaction().work;
         if deletes && work.unconfirmed.contains_key(&root) {
             Arc::make_mut(work).unconfirmed.entry(root).or_default().has_deleted_since = true;
@@ -83,14 +84,16 @@ impl Session {
 
     /// The last step before COMMIT.
     pub(super) async fn confirm_keys(&mut self) -> Result<()> {
-        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since }) in
-            self.open_transaction().work.unconfirmed.clone()
-        {
-            let catalog = self.open_transaction().latest_view().await?.catalog;
-            let Some(table) = catalog.get(id).and_then(|relation| relation.as_table()) else { continue };
-            let Some(key_lock) = table.key_lock() else { continue };
-            self.wait_for_lock(key_lock, LockMode::Modify).await?;
-            let view = self.open_transaction().latest_view().await?;
+        let unconfirmed = self.open_transaction().work.unconfirmed.clone();
+        if unconfirmed.is_empty() {
+            return Ok(());
+        }
+        let catalog = self.open_transaction().latest_view().await?.catalog;
+        let table_of = |id: ObjectId| catalog.get(id).and_then(|relation| relation.as_table());
+        self.take_key_locks(unconfirmed.keys().filter_map(|id| table_of(*id)?.key_lock()).collect()).await?;
+        let view = self.open_transaction().latest_view().await?;
+        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since }) in unconfirmed {
+            let Some(table) = table_of(id) else { continue };
             let own_rows = Recent { since: Since::Statement(StatementNumber(0)), estimated_rows: rows };
             for key in table.enforced_keys() {
                 // A conflict is between a row of ours and one that has committed since, so either kind leads to it.
@@ -102,6 +105,25 @@ impl Session {
                 };
                 self.check_key(table, key, Some(among), None, &view).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Holds none of them while it waits for another. ON CONFLICT takes a key lock early, and so out of any order.
+    async fn take_key_locks(&mut self, mut locks: Vec<ObjectId>) -> Result<()> {
+        let kept = self.open_transaction().locks();
+        while let Some(&first) = locks.first() {
+            self.wait_for_lock(first, LockMode::Modify).await?;
+            let writer = self.open_transaction().writer().await?;
+            let mut taken = 1;
+            while taken < locks.len() && writer.lock(locks[taken], LockMode::Modify, Some(Duration::ZERO)).await? {
+                taken += 1;
+            }
+            if taken == locks.len() {
+                break;
+            }
+            writer.release_locks_since(&kept);
+            locks.rotate_left(taken);
         }
         Ok(())
     }
@@ -147,7 +169,7 @@ impl Session {
 }
 
 /// As in PostgreSQL, ON CONFLICT can do nothing about a row that its snapshot does not show.
-fn as_unseen_conflict(error: SqlError) -> SqlError {
+pub(super) fn as_unseen_conflict(error: SqlError) -> SqlError {
     if error.state != SqlState::UNIQUE_VIOLATION {
         return error;
     }

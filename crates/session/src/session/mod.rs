@@ -3,21 +3,24 @@
 //! | Module | Step |
 //! |---|---|
 //! | `execute` | parses a statement, takes its snapshot, binds it and takes its locks |
+//! | `definitions` | makes sure that an old snapshot's catalog still holds for a write |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
-//! | `keys` | checks unique keys once rows have been written |
+//! | `keys`, `hints` | check keys once rows have been written |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
 mod commit;
+mod definitions;
 mod environment;
 mod execute;
 mod explain;
 mod external;
 mod file_log;
+mod hints;
 mod keys;
 mod reorganize;
 mod reshape;

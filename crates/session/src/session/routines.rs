@@ -40,8 +40,10 @@ pub(super) struct Routines {
 pub(super) struct Scope {
     /// The routines that are running, outermost first.
     stack: Vec<ObjectId>,
-    /// Set if it must see what its caller sees, and write nothing.
+    /// Set if it is not volatile, and so must see what its caller sees. Otherwise each statement has a view of its own.
     pub callers_view: Option<ReadView>,
+    /// Set if it may write nothing.
+    only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     stands_for_many: bool,
     /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
@@ -60,10 +62,14 @@ impl Routines {
         !self.scope.stack.is_empty()
     }
 
+    pub fn running(&self) -> &[ObjectId] {
+        &self.scope.stack
+    }
+
     /// Fails if the routine that is running may not run this statement.
     pub fn check_allows(&self, statement: &Statement) -> Result<()> {
-        let Scope { callers_view, stands_for_many, half_written, .. } = &self.scope;
-        if callers_view.is_some() && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
+        let Scope { only_reads, stands_for_many, half_written, .. } = &self.scope;
+        if *only_reads && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
             return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
         }
         let Some(Query { root, .. }) = statement.query().filter(|_| self.is_running()) else { return Ok(()) };
@@ -145,10 +151,9 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
-        if !is_volatile || !is_made_once {
-            scope.callers_view = Some(view.clone());
-        }
-        if let Some(write) = write_of(statement).filter(|_| is_volatile)
+        scope.only_reads |= !is_volatile || !is_made_once;
+        scope.callers_view = (!is_volatile).then(|| view.clone());
+        if let Some(write) = write_of(statement).filter(|write| is_volatile && write.shows_calls_its_rows())
             && (!is_made_once || write.query.root.has_successive_parts())
         {
             scope.half_written.push(write.table.id);

@@ -171,7 +171,7 @@ impl Session {
             Statement::Vacuum(tables) => {
                 self.refuse_in_block("VACUUM")?;
                 for table in tables {
-                    view.leader.compact(&table).await?;
+                    view.leader.compact(&table, self.advisory.holder()).await?;
                 }
                 done("VACUUM")
             }
@@ -195,7 +195,7 @@ impl Session {
             drop(view);
             self.commit().await?;
             for table in tables {
-                leader.cluster(table).await?;
+                leader.cluster(table, self.advisory.holder()).await?;
             }
         }
         done("CLUSTER")
@@ -206,12 +206,18 @@ impl Session {
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+    pub(super) async fn write(&mut self, write: Write, mut view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
+        let may_miss_conflicts = !view.is_fresh && targets.iter().any(|target| !target.conflict_keys.is_empty());
+        if may_miss_conflicts {
+            view.later = Some(view.leader.snapshot().await?);
+        }
+        let before = targets.iter().any(|target| !target.orphans.is_empty()).then(|| view.clone());
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
-        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
+        let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(|it| !it.keys.is_empty());
+        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && is_checked;
         let fields = fields(&dispatch.query);
         let mut finished = match dispatch.query.root.export().cloned() {
             Some(export) => Box::pin(self.export_from_segments(dispatch, export)).await?,
@@ -234,6 +240,12 @@ impl Session {
             self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
             if Box::pin(self.check_keys(target, &written, changed)).await? {
                 finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
+            }
+            if may_miss_conflicts {
+                Box::pin(self.check_unseen_conflicts(target, &written)).await?;
+            }
+            if let Some(before) = before.as_ref().filter(|_| !written.statements.is_empty()) {
+                Box::pin(self.check_orphans(target, before)).await?;
             }
         }
         Ok((outcome, finished))

@@ -100,7 +100,7 @@ impl Binder<'_> {
         let query = self.finish(Rows { plan: Logical::unit(), outputs: vec![(FUNCTION.to_owned(), answer)] })?;
         let Some(table) = found else { return Ok(Some(Statement::Query(query))) };
         self.as_reject_log(&table)?;
-        let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false)? else { return Ok(None) };
+        let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false, false)? else { return Ok(None) };
         let write = Write { verb: WriteVerb::Select, table, changes, query, returning: true, targets: Vec::new() };
         Ok(Some(Statement::Write(write)))
     }

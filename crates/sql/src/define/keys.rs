@@ -98,6 +98,7 @@ pub(super) fn validate_constraint(table: &mut Table, name: &str) -> Result<()> {
         return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
     }
     table.checks.iter_mut().filter(|check| check.name == name).for_each(|check| check.is_unvalidated = false);
+    table.foreign_keys.iter_mut().filter(|it| it.name == name).for_each(|foreign| foreign.is_unvalidated = false);
     Ok(())
 }
 
@@ -126,6 +127,7 @@ impl Binder<'_> {
         }
         // A new table has no rows to validate.
         table.checks.iter_mut().for_each(|check| check.is_unvalidated = false);
+        table.foreign_keys.iter_mut().for_each(|foreign| foreign.is_unvalidated = false);
         Ok(())
     }
 
@@ -144,8 +146,17 @@ impl Binder<'_> {
                 self.add_index(table, name, column_numbers(table, columns)?, Some(*key))
             }
             ConstraintRule::KeyUsingIndex(index, key) => promote_index(table, name, index, *key),
-            ConstraintRule::Foreign { columns, table: other, referenced, options } => {
-                self.add_foreign_key(table, name, columns, (other, referenced), *options)
+            ConstraintRule::Foreign { columns, table: other, referenced, options, set_on_delete, is_unvalidated } => {
+                let mut foreign = self.foreign_key(table, name, columns, (other, referenced), *options)?;
+                foreign.set_on_delete = column_numbers(table, set_on_delete)?;
+                foreign.is_unvalidated = *is_unvalidated;
+                if let Some(stranger) = set_on_delete.iter().find(|name| !columns.contains(name)) {
+                    let message =
+                        format!("column \"{stranger}\" referenced in ON DELETE SET action must be part of foreign key");
+                    return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+                }
+                table.foreign_keys.push(foreign);
+                Ok(())
             }
         }
     }
@@ -191,14 +202,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn add_foreign_key(
+    fn foreign_key(
         &mut self,
-        table: &mut Table,
+        table: &Table,
         name: Option<&str>,
         columns: &[String],
         (other, referenced): (&[String], &[String]),
         options: ForeignKeyOptions,
-    ) -> Result<()> {
+    ) -> Result<ForeignKey> {
         version::require(FormatVersion::V2, "a foreign key")?;
         name.map_or(Ok(()), |name| check_constraint_name(table, name))?;
         let first = self.candidates(other)?.find(|name| *name == table.name || self.catalog.is_name_taken(name));
@@ -229,9 +240,17 @@ impl Binder<'_> {
         let message = format!("foreign key \"{name}\" is not enforced, and its actions are not carried out");
         self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
         let columns = column_numbers(table, columns)?;
-        let foreign = ForeignKey { id: self.fresh_object(), name, columns, table: other.id, referenced, options };
-        table.foreign_keys.push(foreign);
-        Ok(())
+        let id = self.fresh_object();
+        Ok(ForeignKey {
+            id,
+            name,
+            columns,
+            table: other.id,
+            referenced,
+            options,
+            set_on_delete: Vec::new(),
+            is_unvalidated: false,
+        })
     }
 
     /// Tells of each key that has become a hint, and refuses one that would seem to be enforced but could not be.

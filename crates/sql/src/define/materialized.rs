@@ -56,7 +56,10 @@ impl Binder<'_> {
         let mut new = self.emptied(&old);
         new.materialized.as_mut().ok_or_else(|| SqlError::unsupported("REFRESH of a table"))?.is_populated = with_data;
         let new = Arc::new(new);
+        let before = self.catalog.clone();
         self.replace(Relation::Table(old), Relation::Table(new.clone()))?;
+        // A function in the query may read the view itself, and must find the old rows.
+        self.catalog = before;
         if with_data { self.fill(new, WriteVerb::Refresh) } else { Ok(self.defined("REFRESH MATERIALIZED VIEW")) }
     }
 

@@ -129,6 +129,12 @@ impl Binder<'_> {
             None => self.skip_or_fail(if_exists, no_such_relation(name))?,
             Some(Relation::Sequence(old)) => {
                 self.require_owner(old.id)?;
+                let SequenceClauses { ty, start, increment, min, max, cache, cycles, .. } = clauses;
+                let has_numbers = [start, increment, cache].iter().any(|it| it.is_some()) || min.or(*max).is_some();
+                // As in PostgreSQL, a rollback then undoes what the transaction has done to the count since.
+                if clauses.restart.is_none() && (has_numbers || ty.is_some() || cycles.is_some()) {
+                    self.continued_sequence = Some(old.id);
+                }
                 self.change_sequence(old.id, clauses)?;
                 clauses.owned_by.as_ref().map_or(Ok(()), |column| self.set_owning_column(old.id, column))?;
             }
@@ -143,6 +149,8 @@ impl Binder<'_> {
         new.options = options(Some(old.options), clauses.ty.unwrap_or(old.options.ty), clauses)?;
         if let Some(first) = clauses.restart {
             new.first = first.unwrap_or(new.options.start);
+        }
+        if clauses.restart.is_some() || self.continued_sequence == Some(id) {
             new.generation = self.environment.fresh_id();
         }
         self.replace(Relation::Sequence(old), Relation::Sequence(Arc::new(new)))

@@ -318,17 +318,24 @@ impl Binder<'_> {
         new
     }
 
-    pub fn truncate(&mut self, names: &[(Name, bool)], restarts_identity: bool) -> Result<Statement> {
+    pub fn truncate(&mut self, names: &[(Name, bool)], restarts_identity: bool, cascade: bool) -> Result<Statement> {
+        let mut ids = Vec::new();
         for (name, only) in names {
-            let old = self.table(name)?;
-            self.require_on_rows(old.id, Privileges::TRUNCATE);
-            if *only && old.partitioning.is_declared() {
+            let table = self.table(name)?;
+            if *only && table.partitioning.is_declared() {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
             }
-            if self.catalog.partition(old.id).is_some() {
-                self.truncate_partition(old.id)?;
+            ids.push(table.id);
+        }
+        if cascade {
+            self.add_referring_tables(&mut ids);
+        }
+        for id in ids {
+            self.require_on_rows(id, Privileges::TRUNCATE);
+            let Some(old) = self.catalog.get(id).and_then(Relation::as_table).cloned() else {
+                self.truncate_partition(id)?;
                 continue;
-            }
+            };
             for owned in old.sequences.iter().filter(|_| restarts_identity) {
                 self.require_owner(owned.sequence)?;
                 self.change_sequence(owned.sequence, &SequenceClauses { restart: Some(None), ..Default::default() })?;
@@ -337,5 +344,21 @@ impl Binder<'_> {
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
+    }
+
+    /// Adds the tables that have a foreign key to one of these, and so on.
+    fn add_referring_tables(&mut self, ids: &mut Vec<ObjectId>) {
+        let catalog = self.catalog.clone();
+        let mut next = 0;
+        while let Some(&id) = ids.get(next) {
+            for (table, _) in catalog.foreign_keys_to(id) {
+                if !ids.contains(&table.id) {
+                    ids.push(table.id);
+                    let message = format!("truncate cascades to table \"{}\"", table.name.name);
+                    self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
+                }
+            }
+            next += 1;
+        }
     }
 }

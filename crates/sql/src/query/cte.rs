@@ -53,6 +53,8 @@ impl Binder<'_> {
                 None => self.query(query),
             }?;
             let (plan, mut fields) = self.materialize(rows)?;
+            let id = self.columns.add_cte();
+            self.earlier_writes.define(id, &plan, &mut fields);
             rename_fields(&mut fields, alias, "WITH query")?;
             plan.visit(&mut |node| {
                 if let Logical::CteScan { cte: read, .. } = node
@@ -61,7 +63,6 @@ impl Binder<'_> {
                     cte.is_read_by_cte = true;
                 }
             });
-            let id = self.columns.add_cte();
             let returns_rows = write.is_none_or(|write| write.returning.is_some());
             self.declare_cte(&alias.name, returns_rows.then_some((id, fields)).ok_or(NotYet::ReturnsNothing));
             definitions.push((id, plan, *materialized, write.is_some()));

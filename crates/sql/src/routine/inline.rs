@@ -111,7 +111,7 @@ impl Binder<'_> {
     pub fn check_volatile_reads(&self, statement: &Statement) -> Result<()> {
         let write = match statement {
             Statement::Explain { statement, .. } => return self.check_volatile_reads(statement),
-            Statement::Write(write) => write,
+            Statement::Write(write) if write.shows_calls_its_rows() => write,
             _ => return Ok(()),
         };
         let is_written = |table| write.targets.iter().any(|target| target.root == table);

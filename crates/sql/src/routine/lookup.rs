@@ -229,6 +229,7 @@ impl Binder<'_> {
             self.denial = self.require(routine.id, Privileges::EXECUTE).err();
         }
         self.calls.has_any = true;
+        self.relied_on.push(routine.id);
         let call = self.pass_arguments(&best, values)?;
         if let Some(recorder) = &mut self.recorder {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));

@@ -49,7 +49,11 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         },
         condeferrable: Bool = constraint.timing() != Timing::Immediate,
         condeferred: Bool = constraint.timing() == Timing::Deferred,
-        convalidated: Bool = !matches!(constraint, Constraint::Check(check) if check.is_unvalidated),
+        convalidated: Bool = match constraint {
+            Constraint::Check(check) => !check.is_unvalidated,
+            Constraint::Key(..) => true,
+            Constraint::Foreign(foreign) => !foreign.is_unvalidated,
+        },
         conrelid: Oid = table.id(),
         contypid: Oid = NO_OID,
         conindid: Oid = match constraint {
@@ -71,7 +75,7 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         conpfeqop: OID_ARRAY = NULL,
         conppeqop: OID_ARRAY = NULL,
         conffeqop: OID_ARRAY = NULL,
-        confdelsetcols: INT2_ARRAY = NULL,
+        confdelsetcols: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.set_on_delete.clone())),
         conexclop: OID_ARRAY = NULL,
         conbin: NodeTree = match constraint {
             Constraint::Check(check) => expression(snapshot, table, &check.condition, false),
@@ -94,11 +98,13 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
             }
             Constraint::Foreign(foreign) => foreign_key(snapshot, table, foreign)?,
         };
-        Some(match constraint.timing() {
-            Timing::Immediate => rule,
-            Timing::Deferrable => rule + " DEFERRABLE",
-            Timing::Deferred => rule + " DEFERRABLE INITIALLY DEFERRED",
-        })
+        let timing = match constraint.timing() {
+            Timing::Immediate => "",
+            Timing::Deferrable => " DEFERRABLE",
+            Timing::Deferred => " DEFERRABLE INITIALLY DEFERRED",
+        };
+        let is_unvalidated = as_foreign(constraint).is_some_and(|foreign| foreign.is_unvalidated);
+        Some(rule + timing + if is_unvalidated { " NOT VALID" } else { "" })
     };
     Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
 }
@@ -123,6 +129,9 @@ fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> O
         if action != ReferentialAction::NoAction {
             sql += &format!(" ON {event} {}", action.sql());
         }
+    }
+    if !foreign.set_on_delete.is_empty() {
+        sql += &format!(" ({})", column_list(table, &foreign.set_on_delete));
     }
     Some(sql)
 }

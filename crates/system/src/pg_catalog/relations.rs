@@ -96,7 +96,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
         relhasrules: Bool = is_view(relation) || relation.is_materialized_view() && index.is_none(),
-        relhastriggers: Bool = false,
+        relhastriggers: Bool = index.is_none() && snapshot.has_triggers(relation.id()),
         relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
@@ -268,7 +268,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
         tablespace: Name = NULL,
         hasindexes: Bool = !table.indexes().is_empty(),
         hasrules: Bool = false,
-        hastriggers: Bool = false,
+        hastriggers: Bool = snapshot.has_triggers(table.id()),
         rowsecurity: Bool = false,
     }
 );

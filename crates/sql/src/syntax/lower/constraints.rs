@@ -47,6 +47,8 @@ impl Lowering<'_> {
                     on_delete: action(&given.fk_del_action)?,
                     timing,
                 },
+                set_on_delete: strings(&given.fk_del_set_cols)?,
+                is_unvalidated: given.skip_validation,
             },
             ConstrType::ConstrExclusion => {
                 return Err(SqlError::unsupported("EXCLUDE").hint("Leave the constraint out."));

@@ -95,10 +95,10 @@ impl Lowering<'_> {
             Kind::LockStmt(lock) => utility::lock(lock),
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
-            // Foreign keys are only hints, so CASCADE has nothing to follow.
             Kind::TruncateStmt(truncate) => Ok(Command::Truncate {
                 names: partitions::truncated_tables(truncate)?,
                 restarts_identity: truncate.restart_seqs,
+                cascade: truncate.behavior() == raw::DropBehavior::DropCascade,
             }),
             Kind::CommentStmt(comment) => self.comment(comment),
 

@@ -100,14 +100,18 @@ pub(super) fn lock(lock: &raw::LockStmt) -> Result<Command> {
     const ROW_SHARE: i32 = 2;
     const ROW_EXCLUSIVE: i32 = 3;
     const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
+    const SHARE: i32 = 5;
+    const SHARE_ROW_EXCLUSIVE: i32 = 6;
     // A reader takes no lock, so it never waits.
     refuse(lock.nowait && lock.mode != ACCESS_SHARE, "LOCK ... NOWAIT")?;
     let changing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
     let (mode, privileges) = match lock.mode {
         ACCESS_SHARE => (None, Privileges::SELECT),
-        ROW_SHARE => (None, changing),
+        ROW_SHARE => (Some(LockMode::RowShare), changing),
         ROW_EXCLUSIVE => (Some(LockMode::Append), changing | Privileges::INSERT),
-        SHARE_UPDATE_EXCLUSIVE => (Some(LockMode::Append), changing),
+        SHARE_UPDATE_EXCLUSIVE => (Some(LockMode::ShareUpdate), changing),
+        SHARE => (Some(LockMode::Share), changing),
+        SHARE_ROW_EXCLUSIVE => (Some(LockMode::ShareRow), changing),
         _ => (Some(LockMode::Exclusive), changing),
     };
     Ok(Command::Lock(relation_names(&lock.relations)?, mode, privileges))

@@ -1,0 +1,71 @@
+-- A foreign key's action is refused when it would change a row, and only then.
+CREATE TABLE parent (id int PRIMARY KEY, name text);
+CREATE TABLE child (id int, parent int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE);
+INSERT INTO parent SELECT i, 'p' FROM generate_series(1, 12) i;
+INSERT INTO child VALUES (1, 1), (2, 2), (3, 3), (4, 4), (5, NULL);
+-- expect: 0A000
+DELETE FROM parent WHERE id = 1;
+-- expect: 0A000
+UPDATE parent SET id = 3 - id WHERE id < 3;
+-- expect: 0A000
+MERGE INTO parent USING (VALUES (1), (50)) s (id) ON parent.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id);
+-- expect: 0A000
+MERGE INTO parent USING (VALUES (1)) s (id) ON parent.id = s.id WHEN MATCHED THEN UPDATE SET id = 60;
+-- expect: 0A000
+INSERT INTO parent VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 70;
+-- expect: 0A000
+WITH gone AS (DELETE FROM parent WHERE id = 1) SELECT 1;
+-- expect: 0A000
+WITH gone AS (DELETE FROM parent RETURNING *) INSERT INTO parent SELECT * FROM gone;
+-- expect: 0A000
+WITH gone AS (DELETE FROM child WHERE id = 2) DELETE FROM parent WHERE id < 3;
+DELETE FROM parent WHERE id = 12 RETURNING *;
+DELETE FROM parent USING (VALUES (11)) v (id) WHERE parent.id = v.id;
+UPDATE parent SET id = id + 100 WHERE id = 10 RETURNING *;
+UPDATE parent SET id = 1, name = 'same key' WHERE id = 1;
+UPDATE parent SET name = name || '!';
+INSERT INTO parent VALUES (2, 'new'), (20, 'new') ON CONFLICT (id) DO UPDATE SET id = excluded.id, name = excluded.name RETURNING *;
+INSERT INTO parent VALUES (2), (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id;
+MERGE INTO parent USING (VALUES (1), (9)) s (id) ON parent.id = s.id WHEN MATCHED AND s.id = 9 THEN DELETE WHEN MATCHED THEN UPDATE SET name = 'merged';
+WITH gone AS (DELETE FROM child WHERE parent = 3) DELETE FROM parent WHERE id = 3;
+WITH gone AS (DELETE FROM parent WHERE id = 4 RETURNING id) DELETE FROM child WHERE parent IN (TABLE gone);
+SELECT * FROM parent ORDER BY id;
+SELECT * FROM child ORDER BY id;
+
+CREATE TABLE tree (id int PRIMARY KEY, above int REFERENCES tree ON DELETE SET NULL) DISTRIBUTED REPLICATED;
+INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 3), (5, 5);
+-- expect: 0A000
+DELETE FROM tree WHERE id = 2;
+DELETE FROM tree WHERE id >= 3;
+DELETE FROM tree RETURNING above IS NULL AND id IS NULL;
+
+CREATE TABLE day (n int, part int, PRIMARY KEY (n, part)) PARTITION BY RANGE (n);
+CREATE TABLE day_1 PARTITION OF day FOR VALUES FROM (0) TO (10);
+CREATE TABLE event (id serial PRIMARY KEY, n int, part int);
+ALTER TABLE event ADD FOREIGN KEY (n, part) REFERENCES day ON DELETE SET NULL (part) NOT VALID;
+ALTER TABLE event ADD FOREIGN KEY (n, part) REFERENCES day ON DELETE SET NULL (id);
+CREATE TABLE remark (event int REFERENCES event);
+INSERT INTO day VALUES (1, 1), (1, 2);
+INSERT INTO event (n, part) VALUES (1, 1), (1, NULL);
+INSERT INTO remark VALUES (1);
+-- expect: 0A000
+DELETE FROM day_1;
+DELETE FROM day_1 WHERE part = 2;
+SELECT pg_get_constraintdef(oid), confdelsetcols, convalidated FROM pg_constraint WHERE conname = 'event_n_part_fkey';
+SELECT relname, relhastriggers FROM pg_class WHERE oid IN ('event'::regclass, 'remark'::regclass, 'event_pkey'::regclass) ORDER BY 1;
+
+-- TRUNCATE follows foreign keys to any depth.
+TRUNCATE day_1 RESTART IDENTITY CASCADE;
+SELECT (SELECT count(*) FROM event), (SELECT count(*) FROM remark), (SELECT count(*) FROM child), nextval('event_id_seq');
+
+-- ON CONFLICT without a target goes by the keys that are hints too.
+CREATE TABLE shipper (id serial PRIMARY KEY, email text UNIQUE);
+INSERT INTO shipper (email) VALUES ('a'), ('b'), ('a'), (NULL), (NULL) ON CONFLICT DO NOTHING RETURNING email;
+INSERT INTO shipper VALUES (1, 'z'), (10, 'b'), (11, 'c') ON CONFLICT DO NOTHING RETURNING *;
+CREATE TABLE scattered (code int UNIQUE) DISTRIBUTED RANDOMLY;
+INSERT INTO scattered SELECT i % 5 FROM generate_series(1, 20) i ON CONFLICT DO NOTHING;
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+INSERT INTO scattered SELECT i % 7 FROM generate_series(1, 20) i ON CONFLICT DO NOTHING;
+INSERT INTO scattered SELECT i % 8 FROM generate_series(1, 20) i ON CONFLICT DO NOTHING;
+COMMIT;
+SELECT * FROM scattered ORDER BY 1;

@@ -1,0 +1,89 @@
+//! Keeps a REPEATABLE READ transaction from writing by definitions that have been replaced since its snapshot.
+//!
+//! PostgreSQL always binds by the latest catalog. Here the catalog is the snapshot's, which suits a query. A statement that
+//! locks or writes is therefore bound by the latest too, and fails with 40001 if it would mean something else there.
+
+use std::collections::BTreeSet;
+
+use dispatch::ReadView;
+use model::catalog::{Catalog, Relation, Routine, changed_meanwhile};
+use model::{LockMode, ObjectId, Result};
+use sql::{Bound, Parameters, Parsed};
+
+use super::Session;
+use crate::provisions::Provisions;
+
+impl Session {
+    /// Call once the statement holds its locks.
+    pub(super) async fn check_definitions_are_current(
+        &mut self,
+        (parsed, parameters, provisions): (&Parsed, Parameters<'_>, &Provisions),
+        bound: &Bound,
+        view: &ReadView,
+    ) -> Result<()> {
+        let latest = self.leader.snapshot().await?;
+        let then = view.snapshot.catalog();
+        let now = latest.catalog();
+        if then == now {
+            return Ok(());
+        }
+        let used = [&bound.relied_on[..], self.routines.running()].concat();
+        let is_replaced_view = |id: &ObjectId| matches!(then.get(*id), Some(view @ Relation::View(_)) if now.get(*id).and_then(Relation::query) != view.query());
+        if bound.locks.iter().any(|lock| is_changed(*lock, then, now))
+            || used.iter().any(is_replaced_view)
+            || may_call_changed_routine(&used, &view.catalog, then, now)
+        {
+            return Err(changed_meanwhile());
+        }
+        // If the transaction's own changes no longer apply, its COMMIT says why.
+        let Ok(catalog) = now.with(&view.work.catalog) else { return Ok(()) };
+        let means_the_same = match self.bind(parsed, &ReadView { catalog, ..view.clone() }, parameters, provisions).0 {
+            Ok((again, _memory)) => {
+                again.locks == bound.locks && again.relied_on == bound.relied_on && again.notices == bound.notices
+            }
+            // A table that it only reads may be gone. But what it would skip may be there, or the reverse.
+            Err(_) => bound.notices.is_empty(),
+        };
+        if means_the_same { Ok(()) } else { Err(changed_meanwhile()) }
+    }
+}
+
+fn is_changed((object, mode): (ObjectId, LockMode), then: &Catalog, now: &Catalog) -> bool {
+    match then.get(object) {
+        Some(relation) => now.get(object) != Some(relation),
+        // A schema, or an object that this transaction has made.
+        None => {
+            let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);
+            let dependents = |catalog| Catalog::relations(catalog).filter(names_it);
+            then.access(object).is_some() != now.access(object).is_some()
+                || mode == LockMode::Exclusive && dependents(then).ne(dependents(now))
+        }
+    }
+}
+
+/// An interpreted body is bound only as it runs, so it is taken to call every routine whose name is in its text.
+fn may_call_changed_routine(used: &[ObjectId], own: &Catalog, then: &Catalog, now: &Catalog) -> bool {
+    let differing = |one: &'_ Catalog, other: &Catalog| -> Vec<String> {
+        let changed = one.routines().filter(|routine| other.routine(routine.id) != Some(routine));
+        changed.map(|routine| routine.name.name.to_lowercase()).collect()
+    };
+    let changed = [differing(then, now), differing(now, then)].concat();
+    let mut reached: BTreeSet<_> = used.iter().copied().collect();
+    let mut pending: Vec<_> = reached.iter().copied().filter(|_| !changed.is_empty()).collect();
+    while let Some(id) = pending.pop() {
+        let Some(routine) = own.routine(id) else { continue };
+        let body = routine.body.to_lowercase();
+        if then.routine(id) != now.routine(id) || changed.iter().any(|name| has_word(&body, name)) {
+            return true;
+        }
+        let is_named = |other: &Routine| has_word(&body, &other.name.name.to_lowercase());
+        pending.extend(own.routines().filter(|it| is_named(it)).map(|it| it.id).filter(|id| reached.insert(*id)));
+    }
+    false
+}
+
+fn has_word(text: &str, word: &str) -> bool {
+    let is_of_word = |letter: char| letter.is_alphanumeric() || letter == '_';
+    text.match_indices(word)
+        .any(|(at, _)| !text[..at].ends_with(is_of_word) && !text[at + word.len()..].starts_with(is_of_word))
+}

@@ -1,0 +1,116 @@
+//! What the writes inside WITH have done to a table's keys, by the time that a later ON CONFLICT looks for conflicts.
+//!
+//! No part of a statement *reads* what another writes. But ON CONFLICT goes by the rows as they are now, so a key that an
+//! earlier part has freed is free, and one that it has taken is taken. Each write therefore returns its old and new keys
+//! too, after its RETURNING list. PostgreSQL runs a write that nothing reads last, so such a write is never earlier.
+
+use expr::{Column, Expr};
+use itertools::Itertools;
+use model::catalog::{Index, Table};
+use model::{ColumnNumber, ObjectId, Result};
+use plan::logical::{CteId, Logical};
+
+use crate::binder::Binder;
+use crate::partitions::by_number;
+use crate::refusal::refuse;
+use crate::scope::Field;
+
+#[derive(Default)]
+pub(crate) struct EarlierWrites {
+    writes: Vec<EarlierWrite>,
+    /// The write whose definition is being completed.
+    latest: Option<ReturnedKeys>,
+    /// Whether the write that is being bound is inside WITH.
+    pub is_in_with: bool,
+    /// Whether it is an upsert that may change a key.
+    pub hides_old_keys: bool,
+}
+
+/// The columns that a write returns last: `numbers` of its old rows, if it has any, and then of its new.
+struct ReturnedKeys {
+    root: ObjectId,
+    numbers: Vec<ColumnNumber>,
+    has_old: bool,
+    has_new: bool,
+    hides_old_keys: bool,
+}
+
+struct EarlierWrite {
+    cte: CteId,
+    /// Itself, and the WITH queries that read it, directly or not.
+    readers: Vec<CteId>,
+    keys: ReturnedKeys,
+    columns: Vec<Column>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Keys {
+    Freed,
+    Taken,
+}
+
+impl EarlierWrite {
+    fn is_read_by(&self, plan: &Logical) -> bool {
+        let mut is_read = false;
+        plan.visit(&mut |node| is_read |= matches!(node, Logical::CteScan { cte, .. } if self.readers.contains(cte)));
+        is_read
+    }
+}
+
+impl EarlierWrites {
+    /// Call for each WITH query. It takes the keys of a write out of its fields.
+    pub fn define(&mut self, cte: CteId, plan: &Logical, fields: &mut Vec<Field>) {
+        self.writes.iter_mut().filter(|write| write.is_read_by(plan)).for_each(|write| write.readers.push(cte));
+        if let Some(keys) = self.latest.take() {
+            let count = keys.numbers.len() * (usize::from(keys.has_old) + usize::from(keys.has_new));
+            let columns = fields.drain(fields.len() - count..).map(|field| field.column).collect();
+            self.writes.push(EarlierWrite { cte, readers: vec![cte], keys, columns });
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// The outputs that follow the RETURNING list of a write inside WITH.
+    pub fn returned_keys(
+        &mut self,
+        table: &Table,
+        old: Option<&[Column]>,
+        new: Option<&[Column]>,
+    ) -> Vec<(String, Expr)> {
+        let numbers = table.keys().flat_map(|key| key.columns.iter().copied()).unique().collect_vec();
+        let of_row = |row| numbers.iter().copied().map(by_number(table, row));
+        let outputs = old.into_iter().chain(new).flat_map(of_row).map(|key| ("key".to_owned(), key.into())).collect();
+        let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
+        let hides_old_keys = self.earlier_writes.hides_old_keys;
+        let keys = ReturnedKeys { root, numbers, has_old: old.is_some(), has_new: new.is_some(), hides_old_keys };
+        self.earlier_writes.latest = Some(keys);
+        outputs
+    }
+
+    /// The values of a key that have been freed or taken when the rows of `proposed` arrive, as a plan for each write.
+    pub fn earlier_keys(
+        &mut self,
+        table: &Table,
+        key: &Index,
+        proposed: &Logical,
+        wanted: Keys,
+    ) -> Result<Vec<(Logical, Vec<Column>)>> {
+        let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
+        let EarlierWrites { writes, is_in_with, .. } = &self.earlier_writes;
+        let mut found = Vec::new();
+        for write in writes.iter().filter(|it| it.keys.root == root && (*is_in_with || it.is_read_by(proposed))) {
+            let ReturnedKeys { numbers, has_old, has_new, hides_old_keys, .. } = &write.keys;
+            refuse(*hides_old_keys, "ON CONFLICT after another of the same statement that changes a key of its table")?;
+            let row = match wanted {
+                Keys::Freed if *has_old => &write.columns[..numbers.len()],
+                Keys::Taken if *has_new => &write.columns[write.columns.len() - numbers.len()..],
+                _ => continue,
+            };
+            let columns = row.iter().map(|column| (self.columns.add_like(*column), column.id)).collect_vec();
+            let of_number = |number| numbers.iter().position(|it| it == number).map(|position| columns[position].0);
+            let values = key.columns.iter().unique().filter_map(of_number).collect();
+            found.push((Logical::CteScan { cte: write.cte, columns }, values));
+        }
+        Ok(found)
+    }
+}
