@@ -145,7 +145,7 @@ impl Binder<'_> {
     /// Adds a column that says whether a row has a match among `others`.
     pub fn mark_matches(&mut self, plan: Logical, others: Logical, condition: Expr) -> (Logical, Column) {
         let mark = self.columns.add("has_match", Type::Bool);
-        (plan.join(JoinKind::Mark { mark, test: Expr::TRUE }, others, condition), mark)
+        (plan.join(JoinKind::Mark { mark, test: Expr::TRUE }, others.filter(condition), Expr::TRUE), mark)
     }
 
     /// Takes a scan of the table, whose columns are `row`, and leaves out the rows that are gone when `proposed` arrive.

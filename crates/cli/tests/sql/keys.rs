@@ -264,3 +264,91 @@ async fn a_night_is_merged_and_checked_within_the_memory_cap() {
     cluster.status().await.assert_within_memory_caps();
     cluster.assert_nothing_panicked();
 }
+
+#[tokio::test]
+async fn under_repeatable_read_on_conflict_fails_only_if_a_row_that_it_meets_has_changed() {
+    let (_cluster, old, other) = two_sessions().await;
+    other.run("CREATE TABLE hinted (id int PRIMARY KEY, code int UNIQUE)").await;
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    let patch = "UPDATE t SET n = n + 1 WHERE id = $";
+    let changes: [&[&str]; 4] = [
+        &["DELETE FROM t WHERE id = $"],
+        &[patch, "UPDATE t SET n = n + 1 WHERE id > 90"],
+        &["INSERT INTO t SELECT i, 0 FROM generate_series(200, 220) i", "VACUUM t", "DELETE FROM t WHERE id = $"],
+        &[patch, "DELETE FROM t WHERE id > 40", "VACUUM t"],
+    ];
+    for (id, changes) in (1..).zip(changes) {
+        old.run(begin).await;
+        for change in changes {
+            other.run(&change.replace('$', &id.to_string())).await;
+        }
+        old.run("INSERT INTO t SELECT i, 0 FROM generate_series(10, 30) i ON CONFLICT DO NOTHING; SAVEPOINT s").await;
+        for clause in ["DO NOTHING", "(id) DO UPDATE SET n = 0 WHERE false"] {
+            assert_fails(&old, &format!("INSERT INTO t VALUES ({id}, 0) ON CONFLICT {clause}"), "40001").await;
+            old.run("ROLLBACK TO s").await;
+        }
+        old.run("COMMIT").await;
+    }
+    old.run(begin).await;
+    other.run("INSERT INTO hinted VALUES (1, 7)").await;
+    assert_fails(&old, "INSERT INTO hinted VALUES (2, 7) ON CONFLICT DO NOTHING", "40001").await;
+}
+
+#[tokio::test]
+async fn under_repeatable_read_a_write_fails_only_if_a_definition_that_it_needs_has_changed() {
+    let (_cluster, old, other) = two_sessions().await;
+    let function = |name: &str, value: &str| {
+        format!("CREATE OR REPLACE FUNCTION {name}(a int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN {value}; END'")
+    };
+    other
+        .run(&[function("inner_rate", "1"), function("rate", "inner_rate(a)"), function("unused", "1")].join(";"))
+        .await;
+    other.run("CREATE VIEW v AS SELECT 1 AS n; CREATE TABLE gone (a int); CREATE TABLE child (id int)").await;
+    let update = "UPDATE t SET n = rate(id) + (TABLE v)";
+    for (change, write, is_stale) in [
+        (&*function("unused", "2"), update, false),
+        (&function("inner_rate", "2"), update, true),
+        ("CREATE OR REPLACE VIEW v AS SELECT 2 AS n", update, true),
+        ("DROP TABLE gone", "CREATE TABLE IF NOT EXISTS gone (a int)", true),
+        (&function("newer", "1"), "DROP FUNCTION IF EXISTS newer", true),
+        ("ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE", "DELETE FROM t", true),
+        ("CREATE TABLE late (id int REFERENCES t)", "TRUNCATE t CASCADE", true),
+    ] {
+        old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        other.run(change).await;
+        let outcome = old.try_rows(write).await;
+        assert_eq!(outcome.as_ref().err().and_then(sqlstate), is_stale.then_some("40001"), "{write} after {change}");
+        old.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_volatile_function_reads_after_another_has_locked_is_from_after_the_lock() {
+    let (_cluster, first, second) = two_sessions().await;
+    first
+        .run(
+            "CREATE FUNCTION lock_it() RETURNS bool LANGUAGE plpgsql AS 'BEGIN PERFORM FROM t FOR UPDATE; RETURN true; END';
+             CREATE FUNCTION interpreted() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(n) FROM t); END';
+             CREATE FUNCTION inlined() RETURNS int LANGUAGE sql AS 'SELECT max(n) FROM t'",
+        )
+        .await;
+    for (reader, expected) in [("interpreted", "1"), ("inlined", "2")] {
+        first.run("BEGIN; UPDATE t SET n = n + 1").await;
+        let commit = async {
+            await_a_waiter(&first).await;
+            first.run("COMMIT").await;
+        };
+        let read = format!("SELECT CASE WHEN lock_it() THEN {reader}() END");
+        assert_eq!(tokio::join!(second.value(&read), commit).0, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_referred_to_nothing_before_does_not_keep_others_from_being_deleted() {
+    let (_cluster, session, _) = two_sessions().await;
+    session.run("CREATE TABLE tree (id int PRIMARY KEY, above int REFERENCES tree ON DELETE CASCADE)").await;
+    session.run("INSERT INTO tree SELECT i, -i FROM generate_series(1, 12000) i UNION ALL SELECT 0, 1").await;
+    assert_fails(&session, "DELETE FROM tree WHERE id = 1", "0A000").await;
+    session.run("DELETE FROM tree WHERE id < 2").await;
+    assert_eq!(session.value("SELECT count(*) FROM tree").await, "11999");
+}
