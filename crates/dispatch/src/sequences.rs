@@ -9,6 +9,7 @@ use leader::{CounterOperation, SequenceRef};
 use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
 use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::read_view::ReadView;
 
@@ -37,6 +38,8 @@ struct Served {
     /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
     /// overtake each other, which would leave `currval` with a value that was not the last.
     turn: tokio::sync::Mutex<()>,
+    /// A request that still waited for a sequence's lock would keep its transaction from ending.
+    ended: CancellationToken,
 }
 
 /// A query is served until this is dropped.
@@ -44,7 +47,7 @@ pub(crate) struct Service<'a>(&'a SequenceServer, QueryId);
 
 impl Drop for Service<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1.number());
+        self.0.0.lock().remove(&self.1.number()).inspect(|served| served.ended.cancel());
     }
 }
 
@@ -55,14 +58,21 @@ impl SequenceServer {
         network.handle(move |UseSequence { query, sequence, operation }| {
             let served = shared.0.lock().get(&query.number()).cloned();
             async move {
-                served.ok_or_else(|| SqlError::interrupted("the query has ended"))?.answer(sequence, operation).await
+                let has_ended = || SqlError::interrupted("the query has ended");
+                let served = served.ok_or_else(has_ended)?;
+                served.ended.run_until_cancelled(served.answer(sequence, operation)).await.ok_or_else(has_ended)?
             }
         });
         server
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        let served = Served { view: view.clone(), user: user.clone(), turn: Default::default() };
+        let served = Served {
+            view: view.clone(),
+            user: user.clone(),
+            turn: Default::default(),
+            ended: CancellationToken::new(),
+        };
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
     }

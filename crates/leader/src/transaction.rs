@@ -27,6 +27,9 @@ use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 /// How long a commit whose answer was lost waits for some leader to say what became of it.
 const RESOLUTION_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A request that fails later than this had reached the leader.
+const LONG_WAIT: Duration = Duration::from_secs(5);
+
 /// Dropping it aborts it, and frees its locks.
 pub struct Transaction {
     leader: LeaderHandle,
@@ -79,9 +82,14 @@ impl Transaction {
         self.await_releases().await?;
         let mut give_up_at = None;
         loop {
+            let asked_at = Instant::now();
             match self.link.call(request()).await {
                 Err(error) if is_transient(&error) => self.check_is_open()?,
                 outcome => return Ok(outcome?),
+            }
+            // The link has lasted, so the request was waiting for a lock, and this is a new fault.
+            if asked_at.elapsed() > LONG_WAIT {
+                give_up_at = None;
             }
             if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
                 return Err(transaction_lost());

@@ -355,9 +355,11 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Has the statement begin by letting others add rows to a table that it would have locked exclusively.
+    /// Has the statement begin by letting others add rows to a table that it would have locked exclusively. They may
+    /// need its sequences for that.
     pub fn admit_appenders(&mut self, table: ObjectId) {
-        let exclusive = self.locks.iter_mut().filter(|lock| **lock == (table, LockMode::Exclusive));
+        let is_needed = |id| id == table || self.environment.catalog().sequence(id).is_some();
+        let exclusive = self.locks.iter_mut().filter(|(id, mode)| *mode == LockMode::Exclusive && is_needed(*id));
         exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);
     }
 

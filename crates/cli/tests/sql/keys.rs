@@ -352,3 +352,27 @@ async fn a_row_that_referred_to_nothing_before_does_not_keep_others_from_being_d
     session.run("DELETE FROM tree WHERE id < 2").await;
     assert_eq!(session.value("SELECT count(*) FROM tree").await, "11999");
 }
+
+#[tokio::test]
+async fn a_load_draws_identities_while_their_column_is_altered() {
+    let (cluster, loader, altering) = two_sessions().await;
+    let reader = cluster.connect().await;
+    loader.run("CREATE TABLE ticket (n int, id int GENERATED ALWAYS AS IDENTITY)").await;
+    loader.run("BEGIN; LOCK TABLE ticket IN ROW EXCLUSIVE MODE").await;
+    let load = async {
+        await_a_waiter(&reader).await;
+        loader.run("INSERT INTO ticket VALUES (1); COMMIT").await;
+    };
+    tokio::join!(altering.run("ALTER TABLE ticket ALTER id TYPE bigint"), load);
+    assert_eq!(reader.value("INSERT INTO ticket VALUES (2) RETURNING id").await, "2");
+}
+
+#[tokio::test]
+async fn a_write_that_gives_up_waiting_for_a_sequence_keeps_no_lock() {
+    let (_cluster, first, second) = two_sessions().await;
+    second.run("CREATE SEQUENCE s").await;
+    second.run("BEGIN; ALTER SEQUENCE s INCREMENT 2").await;
+    assert_fails(&first, "SET LOCAL statement_timeout = '2s'; UPDATE t SET n = nextval('s')", "57014").await;
+    second.run("UPDATE t SET n = nextval('s'); COMMIT").await;
+    assert_eq!(first.value("SELECT nextval('s')").await, "201");
+}

@@ -1,0 +1,9 @@
+# ALTER SEQUENCE neither held nor restored the count
+
+- **How it showed.** Values were given twice.
+- **Cause.** It kept the old counter, and `nextval` took no lock.
+- **Fix.** It starts a new counter where the old one stands, so a rollback returns to the old. The leader locks a sequence before it counts: in the
+  caller's transaction if there is one, and otherwise for that moment.
+- **Tests.** `bugs/wrong/alter-sequence-neither-holds-nor-restores-the-count.py`; `sql/scripts/what_a_write_sees.sql`.
+- **Cost.** One more commit for each ALTER SEQUENCE. DDL on a sequence waits for the open writers that have drawn from it, as in PostgreSQL.
+  `lock_timeout` does not end the wait of `nextval`. Format: the field `Count::txn`.
