@@ -6,12 +6,12 @@
 
 use expr::{Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Index, Table};
+use model::catalog::{Catalog, Index, Table};
 use model::{ColumnNumber, ObjectId, Result};
+use plan::Columns;
 use plan::logical::{CteId, Logical};
 
-use crate::binder::Binder;
-use crate::partitions::by_number;
+use crate::orphans::pick;
 use crate::refusal::refuse;
 use crate::scope::Field;
 
@@ -67,36 +67,36 @@ impl EarlierWrites {
             self.writes.push(EarlierWrite { cte, readers: vec![cte], keys, columns });
         }
     }
-}
 
-impl Binder<'_> {
     /// The outputs that follow the RETURNING list of a write inside WITH.
     pub fn returned_keys(
         &mut self,
+        catalog: &Catalog,
         table: &Table,
         old: Option<&[Column]>,
         new: Option<&[Column]>,
     ) -> Vec<(String, Expr)> {
         let numbers = table.keys().flat_map(|key| key.columns.iter().copied()).unique().collect_vec();
-        let of_row = |row| numbers.iter().copied().map(by_number(table, row));
+        let of_row = |row| pick(table, row, &numbers);
         let outputs = old.into_iter().chain(new).flat_map(of_row).map(|key| ("key".to_owned(), key.into())).collect();
-        let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
-        let hides_old_keys = self.earlier_writes.hides_old_keys;
+        let root = catalog.root_table(table.id).map_or(table.id, |root| root.id);
+        let hides_old_keys = self.hides_old_keys;
         let keys = ReturnedKeys { root, numbers, has_old: old.is_some(), has_new: new.is_some(), hides_old_keys };
-        self.earlier_writes.latest = Some(keys);
+        self.latest = Some(keys);
         outputs
     }
 
     /// The values of a key that have been freed or taken when the rows of `proposed` arrive, as a plan for each write.
-    pub fn earlier_keys(
-        &mut self,
-        table: &Table,
-        key: &Index,
+    pub fn keys(
+        &self,
+        catalog: &Catalog,
+        (table, key): (&Table, &Index),
         proposed: &Logical,
         wanted: Keys,
+        names: &mut Columns,
     ) -> Result<Vec<(Logical, Vec<Column>)>> {
-        let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
-        let EarlierWrites { writes, is_in_with, .. } = &self.earlier_writes;
+        let root = catalog.root_table(table.id).map_or(table.id, |root| root.id);
+        let EarlierWrites { writes, is_in_with, .. } = self;
         let mut found = Vec::new();
         for write in writes.iter().filter(|it| it.keys.root == root && (*is_in_with || it.is_read_by(proposed))) {
             let ReturnedKeys { numbers, has_old, has_new, hides_old_keys, .. } = &write.keys;
@@ -106,7 +106,7 @@ impl Binder<'_> {
                 Keys::Taken if *has_new => &write.columns[write.columns.len() - numbers.len()..],
                 _ => continue,
             };
-            let columns = row.iter().map(|column| (self.columns.add_like(*column), column.id)).collect_vec();
+            let columns = row.iter().map(|column| (names.add_like(*column), column.id)).collect_vec();
             let of_number = |number| numbers.iter().position(|it| it == number).map(|position| columns[position].0);
             let values = key.columns.iter().unique().filter_map(of_number).collect();
             found.push((Logical::CteScan { cte: write.cte, columns }, values));

@@ -32,6 +32,7 @@ mod keywords;
 mod letter_case;
 mod merge;
 mod on_conflict;
+mod orphans;
 mod partition_command;
 mod partitions;
 mod query;
@@ -57,9 +58,9 @@ pub use assertion::Assertion;
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::Environment;
-pub use foreign_keys::Orphans;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
+pub use orphans::Orphans;
 pub use routine::{DeclaredType, callee_of, column_types};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,

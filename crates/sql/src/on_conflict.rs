@@ -148,6 +148,16 @@ impl Binder<'_> {
         (plan.join(JoinKind::Mark { mark, test: Expr::TRUE }, others.filter(condition), Expr::TRUE), mark)
     }
 
+    fn earlier_keys(
+        &mut self,
+        table: &Table,
+        key: &Index,
+        proposed: &Logical,
+        wanted: Keys,
+    ) -> Result<Vec<(Logical, Vec<Column>)>> {
+        self.earlier_writes.keys(&self.catalog, (table, key), proposed, wanted, &mut self.columns)
+    }
+
     /// Takes a scan of the table, whose columns are `row`, and leaves out the rows that are gone when `proposed` arrive.
     fn without_freed_keys(
         &mut self,

@@ -225,7 +225,7 @@ impl Binder<'_> {
                 if !is_for_client {
                     let row = columns_of(&binder.level().sources[0].fields);
                     let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
-                    outputs.extend(binder.returned_keys(&table, old.as_deref(), new));
+                    outputs.extend(binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new));
                 }
                 if order.is_empty() {
                     return Ok(Rows { plan, outputs });

@@ -1,0 +1,83 @@
+//! Queries that tell whether a DELETE has left rows which refer to the deleted ones.
+//!
+//! A foreign key is not enforced, so some rows may have referred to nothing all along. One query therefore lists the values
+//! that refer to nothing now, and another looks for those among the keys that were there before.
+
+use std::sync::Arc;
+
+use expr::{Column, CompareOp, Expr};
+use model::catalog::{ForeignKey, ReferentialAction, Table};
+use model::{ColumnNumber, Result, SqlError, Value};
+use plan::Columns;
+use plan::logical::{JoinKind, Logical, Query};
+
+use crate::assertion::{Assertion, scan};
+
+/// The rows of a table whose foreign key refers to no row.
+#[derive(Clone, Debug)]
+pub struct Orphans {
+    pub(crate) child: Arc<Table>,
+    pub(crate) parent: Arc<Table>,
+    pub(crate) foreign: ForeignKey,
+}
+
+/// A DELETE's join to a table that refers to its rows.
+pub(crate) struct Referrers {
+    /// Whether a deleted row is referred to.
+    pub mark: Column,
+    pub orphans: Orphans,
+}
+
+pub(crate) fn refusal(child: &Table, foreign: &ForeignKey, event: &str, action: ReferentialAction) -> SqlError {
+    let what = format!("ON {event} {} of foreign key \"{}\", which is not enforced,", action.sql(), foreign.name);
+    SqlError::unsupported(format!("{what} for the rows of \"{}\"", child.name.name))
+        .hint("Delete or update the rows that refer to these first.")
+}
+
+pub(crate) fn all_equal(left: &[Column], right: &[Column]) -> Result<Expr> {
+    let equal = |(left, right): (&Column, &Column)| expr::compare(CompareOp::Eq, (*left).into(), (*right).into());
+    Ok(Expr::all(left.iter().zip(right).map(equal).collect::<Result<Vec<_>>>()?))
+}
+
+pub(crate) fn pick(table: &Table, row: &[Column], numbers: &[ColumnNumber]) -> Vec<Column> {
+    let position = |number: &ColumnNumber| table.columns.iter().position(|column| column.number == *number);
+    numbers.iter().filter_map(position).map(|position| row[position]).collect()
+}
+
+fn read(table: &Arc<Table>, numbers: &[ColumnNumber], columns: &mut Columns) -> Result<(Logical, Vec<Column>)> {
+    let (plan, row) = scan(table, &table.columns, None, None, columns)?;
+    Ok((plan, pick(table, &row, numbers)))
+}
+
+impl Orphans {
+    /// The distinct values of their foreign key.
+    pub fn query(&self) -> Result<Query> {
+        let mut columns = Columns::default();
+        let (children, values) = read(&self.child, &self.foreign.columns, &mut columns)?;
+        let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
+        let are_present =
+            Expr::all(values.iter().map(|value| Expr::Not(Expr::IsNull(Box::new((*value).into())).into())).collect());
+        let orphans = children.filter(are_present).join(JoinKind::Anti, parents, all_equal(&values, &keys)?);
+        let copies: Vec<_> = values.iter().map(|value| (columns.add_like(*value), Expr::Column(*value))).collect();
+        let values: Vec<_> = copies.iter().map(|(copy, _)| *copy).collect();
+        let mut root = orphans.project(copies);
+        if !values.iter().any(|value| expr::needs_key(value.ty)) {
+            root = root.aggregate(values.clone(), Vec::new());
+        }
+        Ok(Query { root, outputs: values.into_iter().map(|value| (String::new(), value)).collect(), columns })
+    }
+
+    /// That none of some rows of [`Orphans::query`] refers to a row. It is for the view from before the statement.
+    pub fn were_orphans_before(&self, rows: Vec<Vec<Value>>) -> Result<Assertion> {
+        let mut columns = Columns::default();
+        let (_, values) = read(&self.child, &self.foreign.columns, &mut columns)?;
+        let values: Vec<_> = values.into_iter().map(|value| columns.add_like(value)).collect();
+        let literals =
+            |row: Vec<Value>| row.into_iter().zip(&values).map(|(it, of)| Expr::Literal(it, of.ty)).collect();
+        let listed = Logical::Values { rows: rows.into_iter().map(literals).collect(), columns: values.clone() };
+        let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
+        let found = parents.join(JoinKind::Semi, listed, all_equal(&keys, &values)?);
+        let error = refusal(&self.child, &self.foreign, "DELETE", self.foreign.options.on_delete);
+        Ok(Assertion::empty(found, columns, error))
+    }
+}
