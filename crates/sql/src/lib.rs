@@ -22,14 +22,17 @@ mod command;
 mod copy;
 mod deferred;
 mod define;
+mod earlier_writes;
 mod environment;
 mod external;
+mod foreign_keys;
 mod in_memory;
 mod invocation;
 mod keywords;
 mod letter_case;
 mod merge;
 mod on_conflict;
+mod orphans;
 mod partition_command;
 mod partitions;
 mod query;
@@ -57,6 +60,7 @@ pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
+pub use orphans::Orphans;
 pub use routine::{DeclaredType, callee_of, column_types};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
