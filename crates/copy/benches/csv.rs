@@ -52,6 +52,7 @@ fn csv(criterion: &mut Criterion) {
         options: options.clone(),
         origin: plan::CopyOrigin::Client,
         rejects: None,
+        partitions: None,
     };
     let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());
     group.bench_function("parse", |bencher| {

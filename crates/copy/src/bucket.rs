@@ -16,7 +16,7 @@ use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use parking_lot::Mutex;
 use plan::FileVersion;
 use tokio::runtime::Handle;
@@ -66,28 +66,71 @@ impl Key {
     }
 
     fn find(&self) -> Result<Option<ObjectMeta>> {
-        self.wait(async {
-            match self.store.head(&self.path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => found.map(Some),
-            }
-        })
+        self.wait(self.head(&self.path))
+    }
+
+    async fn head(&self, path: &Path) -> object_store::Result<Option<ObjectMeta>> {
+        match self.store.head(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// Gives `None` for the marker of a folder: an empty object whose key ends in a slash, or in Hadoop's suffix.
+    /// The client lists keys without their last slash, so only asking for the key tells a marker from an empty file.
+    async fn unless_marker(&self, listed: ObjectMeta) -> object_store::Result<Option<ObjectMeta>> {
+        if listed.location == self.path || listed.size == 0 && listed.location.as_ref().ends_with("_$folder$") {
+            return Ok(None);
+        }
+        let is_file = listed.size > 0 || self.head(&listed.location).await?.is_some_and(|found| found.size == 0);
+        Ok(is_file.then_some(listed))
     }
 
     /// Up to `most` of the objects beneath this key, of those that are wanted.
     pub fn beneath(&self, most: usize, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<ObjectMeta>> {
         let wanted = |object: &ObjectMeta| std::future::ready(is_wanted(object.location.as_ref()));
-        self.wait(self.store.list(Some(&self.path)).try_filter(wanted).take(most).try_collect())
+        let objects = self.store.list(Some(&self.path)).try_filter(wanted);
+        let files = objects.map_ok(|object| self.unless_marker(object)).try_buffered(REQUESTS_AT_ONCE);
+        self.wait(files.try_filter_map(|file| std::future::ready(Ok(file))).take(most).try_collect())
     }
 
     pub fn put(&self, bytes: Vec<u8>) -> Result<()> {
         self.wait(self.store.put(&self.path, bytes.into())).map(drop)
     }
 
+    /// Puts the object unless there is one, and returns whether it now holds `mark`.
+    pub fn claim(&self, mark: &str) -> Result<bool> {
+        let Key { store, path, .. } = self;
+        let payload = || mark.as_bytes().to_vec().into();
+        self.wait(async {
+            match store.put_opts(path, payload(), PutMode::Create.into()).await {
+                // The client may have repeated a request that had succeeded, so the object is read in either case.
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                // Some stores know no conditions.
+                Err(_) if self.head(path).await?.is_none() => drop(store.put(path, payload()).await?),
+                Err(_) => {}
+            }
+            match store.get(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                found => Ok(found?.bytes().await? == mark),
+            }
+        })
+    }
+
+    /// After a failure no more copies begin, and those under way are awaited, so that none appears after this returns.
     pub fn copy_all(pairs: &[(Key, Key)]) -> Result<()> {
         let Some((first, _)) = pairs.first() else { return Ok(()) };
-        let copies = futures::stream::iter(pairs).map(|(from, to)| from.store.copy(&from.path, &to.path));
-        first.wait(copies.buffer_unordered(REQUESTS_AT_ONCE).try_collect())
+        let failure = Mutex::new(None);
+        let copy = async |(from, to): &(Key, Key)| {
+            let has_failed = failure.lock().is_some();
+            if !has_failed && let Err(error) = from.store.copy(&from.path, &to.path).await {
+                failure.lock().get_or_insert(error);
+            }
+        };
+        first.wait(async {
+            futures::stream::iter(pairs).for_each_concurrent(REQUESTS_AT_ONCE, copy).await;
+            failure.lock().take().map_or(Ok(()), Err)
+        })
     }
 
     pub fn remove(&self) -> Result<()> {
@@ -149,7 +192,11 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
         let name = format!("s3://{bucket}/{}", object.location);
         // A listing may give milliseconds, where asking for one object gives none.
         let modified = std::time::UNIX_EPOCH + Duration::from_secs(object.last_modified.timestamp().max(0) as u64);
-        Listed { version: FileVersion { name, bytes: object.size, modified, tag: object.e_tag }, inode: 0 }
+        Listed {
+            version: FileVersion { name, bytes: object.size, modified, tag: object.e_tag },
+            inode: 0,
+            real_name: None,
+        }
     };
     Ok(objects.into_iter().map(listed).collect())
 }

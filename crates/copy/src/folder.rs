@@ -31,6 +31,8 @@ pub struct Listed {
     pub version: FileVersion,
     /// It is the same on every host that mounts the file.
     pub inode: u64,
+    /// Its own path inside the folder, if it was reached through a link.
+    pub real_name: Option<String>,
 }
 
 impl LoadFolder {
@@ -133,8 +135,7 @@ impl Walk {
         let metadata = path.metadata().map_err(|error| unreadable(&name, error))?;
         // This also ends a cycle of links.
         if let Some(other) = self.seen.insert((metadata.dev(), metadata.ino()), name.clone()) {
-            let message = format!("\"{other}\" and \"{name}\" are the same file, which would be loaded twice");
-            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            return Err(matched_twice(&other, &name));
         }
         if metadata.is_dir() {
             return self.entries(&name, &path, |entry| !is_hidden(entry));
@@ -142,7 +143,9 @@ impl Walk {
         if !metadata.is_file() {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a regular file")));
         }
-        self.files.push(Listed { version: version_of(name, &metadata)?, inode: metadata.ino() });
+        let real_name = path.strip_prefix(&self.root).ok().and_then(Path::to_str);
+        let real_name = real_name.filter(|real| *real != name).map(str::to_owned);
+        self.files.push(Listed { version: version_of(name, &metadata)?, inode: metadata.ino(), real_name });
         if self.files.len() > MAX_FILES { Err(too_many_files()) } else { Ok(Vec::new()) }
     }
 
@@ -216,6 +219,11 @@ pub fn no_load_folder() -> SqlError {
 fn outside(name: &str) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to COPY from \"{name}\""))
         .detail("The path must lead to something inside the load folder that is not the cluster's own, and must not use \"..\".")
+}
+
+pub(crate) fn matched_twice(name: &str, other: &str) -> SqlError {
+    let message = format!("\"{name}\" and \"{other}\" are the same file, which would be loaded twice");
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
 pub(crate) fn changed(name: &str) -> SqlError {

@@ -15,6 +15,7 @@ mod format;
 mod marks;
 mod parquet;
 mod parser;
+mod partitions;
 mod piece;
 mod sharing;
 mod source;
@@ -26,8 +27,9 @@ pub use bucket::list_bucket;
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
 pub use folder::{Listed, LoadFolder, no_load_folder};
 pub use parser::Parser;
+pub use partitions::no_partition;
 pub use piece::{Piece, Rejection};
-pub use sharing::{HostFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
+pub use sharing::{HostFiles, MatchedFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
 

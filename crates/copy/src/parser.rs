@@ -10,7 +10,8 @@ use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
 use crate::marks::Marks;
-use crate::piece::{Piece, Rejection, place};
+use crate::partitions::PartitionCheck;
+use crate::piece::{Piece, Rejection, fault_of_row, place};
 use crate::splitter::rows_of;
 use crate::{ABSENT, bad_format, count_of, first_null, null_in};
 
@@ -20,6 +21,7 @@ pub struct Parser {
     options: CopyOptions,
     columns: Vec<Column>,
     not_null: Vec<usize>,
+    partitions: Option<PartitionCheck>,
     decoded: Vec<u8>,
 }
 
@@ -52,6 +54,7 @@ impl Parser {
             options: options.clone(),
             columns,
             not_null: copy.not_null.clone(),
+            partitions: PartitionCheck::new(copy, context)?,
             decoded: Vec::new(),
         })
     }
@@ -65,33 +68,74 @@ impl Parser {
             CopyFormat::Binary => self.parse_binary(piece)?,
             _ => self.parse_text(piece.bytes).map_err(|fault| self.locate(fault, piece))?,
         };
-        self.finish(piece, rows)
+        let batch = self.finish(piece, rows)?;
+        self.first_stray(piece, &batch)?.map_or(Ok(batch), Err)
     }
 
     /// Parses text or CSV, leaving out the rows that cannot be read. Only a piece that has one is tried row by row.
     pub fn sift(&mut self, piece: Piece, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Batch> {
         let piece = Piece { bytes: &to_utf8(piece.bytes, self.options.encoding), ..piece };
-        if let Ok(rows) = self.parse_text(piece.bytes) {
-            return self.finish(piece, rows);
+        if let Ok(rows) = self.try_text(piece)? {
+            let batch = self.finish(piece, rows)?;
+            if self.first_stray(piece, &batch)?.is_none() {
+                return Ok(batch);
+            }
         }
         let mut sound = Vec::new();
         for (row, is_ended) in rows_of(piece, &self.options.clone()) {
-            let Err(fault) = self.parse_text(row.bytes) else {
-                self.finish(row, 1)?;
-                sound.extend_from_slice(row.bytes);
-                continue;
-            };
-            let column = fault.field.as_ref().map(|(column, _)| &*self.columns[*column].name);
-            let error = self.locate(fault, row);
             let raw = row.bytes;
             let raw = raw.strip_suffix(b"\r\n").or(raw.strip_suffix(b"\n")).unwrap_or(raw);
-            // A quote that is never closed takes all the rows after it, and they must not pass for one reject.
-            if !is_ended && raw.contains(&b'\n') {
-                return Err(error);
+            let (column, rows, error) = match self.try_text(row)? {
+                Err(fault @ Fault { field: Some((column, _)), .. }) => (Some(column), 1, self.locate(fault, row)),
+                Err(fault) => (None, 1 + count_of(b'\n', raw) as u64, self.locate(fault, row)),
+                Ok(_) => {
+                    let batch = self.finish(row, 1)?;
+                    let Some(error) = self.first_stray(row, &batch)? else {
+                        sound.extend_from_slice(row.bytes);
+                        continue;
+                    };
+                    (None, 1, error)
+                }
+            };
+            if self.swallows_rows(Piece { bytes: raw, ..row }, is_ended)? {
+                return Err(error
+                    .detail("The row takes in lines that are rows themselves, so it cannot be left out.")
+                    .hint("Look for a stray quote or backslash, or for lines that end in a carriage return alone."));
             }
-            reject(Rejection { file: row.file, line: row.first_line, column, raw: Some(raw), error })?;
+            let column = column.map(|column| &*self.columns[column].name);
+            reject(Rejection { file: row.file, line: row.first_line, column, raw: Some(raw), rows, error })?;
         }
         self.parse_decoded(Piece { bytes: &sound, ..piece })
+    }
+
+    /// The inner error is the fault of one of the rows. The outer one is not the data's fault.
+    fn try_text(&mut self, piece: Piece) -> Result<Result<usize, Fault>> {
+        match self.parse_text(piece.bytes) {
+            Ok(rows) => Ok(Ok(rows)),
+            Err(fault) => match fault_of_row(fault.error) {
+                Ok(error) => Ok(Err(Fault { error, ..fault })),
+                Err(error) => Err(self.locate(Fault { error, ..fault }, piece)),
+            },
+        }
+    }
+
+    /// Whether leaving out a bad row would lose other rows too, which a stray quote or the like has joined to it.
+    fn swallows_rows(&mut self, row: Piece, is_ended: bool) -> Result<bool> {
+        let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
+        let later_lines = row.bytes.split(is_break).skip(1).filter(|line| !line.is_empty());
+        if !is_ended && row.bytes.contains(&b'\n') {
+            return Ok(true);
+        }
+        // What follows one stray carriage return may look like a row by chance.
+        let tolerated = usize::from(is_ended && !row.bytes.contains(&b'\n'));
+        let mut sound_lines = 0;
+        for bytes in later_lines {
+            sound_lines += usize::from(self.try_text(Piece { bytes, ..row })?.is_ok());
+            if sound_lines > tolerated {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Takes the rows that were just read from a piece.
@@ -99,13 +143,22 @@ impl Parser {
         let batch = Batch::new(self.columns.iter_mut().map(|column| column.reader.finish()).collect(), rows);
         let nulls = self.not_null.iter().filter_map(|&column| Some((first_null(batch.column(column))?, column)));
         let Some((row, column)) = nulls.min() else { return Ok(batch) };
+        let name = &self.columns[column].name;
+        Err(null_in(name, &self.table).context(format!("{}, column {name}", self.place_of(piece, row))))
+    }
+
+    /// The error for the first of a piece's rows that belongs in no partition.
+    fn first_stray(&self, piece: Piece, batch: &Batch) -> Result<Option<SqlError>> {
+        let stray = self.partitions.as_ref().and_then(|check| check.strays(batch).next()).transpose()?;
+        Ok(stray.map(|(row, error)| error.context(self.place_of(piece, row))))
+    }
+
+    fn place_of(&self, piece: Piece, row: usize) -> String {
         let line = match self.options.format {
             CopyFormat::Binary => piece.first_line + row as i64,
             _ => rows_of(piece, &self.options).nth(row).map_or(piece.first_line, |(row, _)| row.first_line),
         };
-        let name = &self.columns[column].name;
-        let place = place(Some(&self.table), piece.file);
-        Err(null_in(name, &self.table).context(format!("{place}, line {line}, column {name}")))
+        format!("{}, line {line}", place(Some(&self.table), piece.file))
     }
 
     fn parse_text(&mut self, piece: &[u8]) -> Result<usize, Fault> {

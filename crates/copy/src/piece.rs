@@ -6,7 +6,7 @@ use arrow::array::{Array, AsArray, BinaryArray, Int64Array, StringArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Int64Type;
 use model::dictionary::TextDictionary;
-use model::{Batch, SqlError};
+use model::{Batch, Result, Retry, SqlError};
 
 #[derive(Clone, Copy)]
 pub struct Piece<'a> {
@@ -47,7 +47,16 @@ pub struct Rejection<'a> {
     pub column: Option<&'a str>,
     /// The row's bytes as they appeared in the input. It is `None` for Parquet, which stores no rows as such.
     pub raw: Option<&'a [u8]>,
+    /// How much it counts against the limit: one, or each of its lines if nothing shows that they are one row.
+    pub rows: u64,
     pub error: SqlError,
+}
+
+/// Returns an error that a row's own data has caused, and so may reject it. Fails with any other, such as a want of memory.
+pub(crate) fn fault_of_row(error: SqlError) -> Result<SqlError> {
+    // The last two classes are for values that are beyond a type's limits, or in a spelling that it does not take.
+    let is_of_value = matches!(&error.state.as_str()[..2], "22" | "54" | "0A");
+    if is_of_value && error.retry == Retry::Never { Ok(error) } else { Err(error) }
 }
 
 /// The start of an error's context: PostgreSQL's, with the file's name if there is one.

@@ -8,12 +8,13 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
+use std::time::SystemTime;
 
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
 use plan::{Compression, FileVersion, LoadFile, bucket_and_key};
 
 use crate::Listed;
-use crate::folder::{MAX_FILES, too_many_files};
+use crate::folder::{MAX_FILES, matched_twice, too_many_files};
 
 /// Cutting text is this many times as quick as parsing and storing it. More readers would only mix more files' rows.
 const SEGMENTS_FED_BY_A_READER: usize = 8;
@@ -35,6 +36,35 @@ pub struct HostFiles {
     /// At least one.
     pub primaries: Vec<SegmentId>,
     pub files: Vec<Listed>,
+}
+
+/// The files that a table's locations have matched so far, each with its name and the host that alone has it.
+#[derive(Default)]
+pub struct MatchedFiles(HashMap<Identity, Vec<(Option<HostId>, String)>>);
+
+/// A file's inode, size and time of change.
+type Identity = (u64, u64, SystemTime);
+
+impl MatchedFiles {
+    /// Adds one location's files. Fails if another has matched one of them under another name, or on another host.
+    pub fn add(&mut self, hosts: &[HostFiles], sharing: Sharing) -> Result<()> {
+        let is_shared = sharing == Sharing::OneFolder;
+        let mut added = Vec::new();
+        for listing in hosts.iter().take(if is_shared { 1 } else { usize::MAX }) {
+            let host = (!is_shared).then_some(listing.host);
+            for Listed { version: FileVersion { name, bytes, modified, .. }, inode, .. } in &listing.files {
+                let identity = (*inode, *bytes, *modified);
+                // Two hosts' own disks may give one inode to two files, so between hosts the names must agree too.
+                let is_twin = |(other_host, other): &&(_, String)| (*other_host == host) != (other == name);
+                if let Some((_, other)) = self.0.get(&identity).into_iter().flatten().find(is_twin) {
+                    return Err(matched_twice(other, name));
+                }
+                added.push((identity, (host, name.clone())));
+            }
+        }
+        added.into_iter().for_each(|(identity, place)| self.0.entry(identity).or_default().push(place));
+        Ok(())
+    }
 }
 
 /// Assigns each listed file to the segments that will read it. The result is in the order in which to read the files.
@@ -63,12 +93,12 @@ fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_par
     let is_slow = |name: &str| Compression::of_file(name).is_some() || bucket_and_key(name).is_some();
     let needs_all = is_parquet || files.iter().any(|file| is_slow(&file.version.name));
     let mut turns = segments.iter().copied().step_by(if needs_all { 1 } else { SEGMENTS_FED_BY_A_READER }).cycle();
-    let assign = |Listed { version, .. }: &Listed| {
+    let assign = |Listed { version, real_name, .. }: &Listed| {
         let wanted = if is_parquet { version.bytes / PARQUET_BYTES_FOR_A_READER } else { 1 };
         let readers = turns.clone().take((wanted as usize).clamp(1, segments.len())).collect();
         // Even a large file may have but one row group, so the next file starts with the very next reader.
         turns.next();
-        LoadFile { version: version.clone(), host, readers }
+        LoadFile { version: version.clone(), host, readers, real_name: real_name.clone() }
     };
     files.iter().map(assign).collect()
 }
@@ -119,7 +149,7 @@ fn check_all_alike(hosts: &[HostFiles]) -> Result<()> {
 fn check_all_different(hosts: &[HostFiles]) -> Result<()> {
     let mut owners = HashMap::new();
     for host in hosts {
-        for Listed { version: FileVersion { name, bytes, modified, .. }, inode } in &host.files {
+        for Listed { version: FileVersion { name, bytes, modified, .. }, inode, .. } in &host.files {
             if let Some(other) = owners.insert((name, bytes, modified, inode), &host.name) {
                 let message =
                     format!("hosts {other} and {} see the same \"{name}\", which would be loaded twice", host.name);
@@ -150,6 +180,7 @@ mod tests {
         let listed = |&(name, bytes): &(&str, u64)| Listed {
             version: FileVersion { name: name.to_owned(), bytes, modified: SystemTime::UNIX_EPOCH, tag: None },
             inode: number.into(),
+            real_name: None,
         };
         let primaries = vec![SegmentId(2 * number), SegmentId(2 * number + 1)];
         HostFiles {

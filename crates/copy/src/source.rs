@@ -66,7 +66,7 @@ impl OpenFile {
         let mut stored = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, self.onwards(0));
         Ok(match stored.fill_buf()? {
             start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
-            start if start.starts_with(ZSTD) => {
+            start if start.starts_with(ZSTD) || is_skippable_frame(start) => {
                 let mut decoder = zstd::Decoder::with_buffer(stored)?;
                 decoder.window_log_max(LARGEST_ZSTD_WINDOW_LOG)?;
                 Box::new(decoder)
@@ -82,6 +82,11 @@ impl OpenFile {
             self.check_unchanged().err().unwrap_or(damaged)
         })
     }
+}
+
+/// A zstd file may begin with a frame that holds no data, as those of `pzstd` do.
+fn is_skippable_frame(start: &[u8]) -> bool {
+    matches!(start, [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..])
 }
 
 /// The rest of a file.

@@ -181,6 +181,9 @@ impl Splitter {
         } else {
             let length = match text_row(&self.pending, &self.options) {
                 Extent::Rows(length) | Extent::Last(length) => length,
+                Extent::Incomplete if is_final && self.pending.trim_ascii_end().contains(&b'\n') => {
+                    return Err(self.header_swallows_rows());
+                }
                 Extent::Incomplete if is_final => self.pending.len(),
                 Extent::Incomplete => return Ok(false),
             };
@@ -188,6 +191,9 @@ impl Splitter {
             // A file whose lines end in carriage returns alone would otherwise pass for a header without rows.
             if count_of(b'\r', header) > count_of(b'\n', header) {
                 return Err(bad_format("lines of COPY data must end with a line feed"));
+            }
+            if self.options.may_mix_line_ends && has_row_inside(header, self.options.delimiter) {
+                return Err(self.header_swallows_rows());
             }
             self.uses_crlf = header.ends_with(b"\n").then(|| ends_in_crlf(header, &self.options));
             self.line += count_of(b'\n', header) as i64;
@@ -198,16 +204,23 @@ impl Splitter {
         Ok(true)
     }
 
+    fn header_swallows_rows(&self) -> SqlError {
+        bad_format("the header of the COPY data takes in the rows after it")
+            .hint("Look for a stray quote in the header.")
+            .context(format!("{}, line 1", place(None, self.file.as_deref())))
+    }
+
     fn text_rows(&self) -> Extent {
         let bytes = &self.pending[..];
         let options = &self.options;
         let is_csv = options.format == CopyFormat::Csv;
         if memmem::find(bytes, b"\\.").is_none() && (!is_csv || options.escape == options.quote) {
             let mut end = bytes.len();
-            let mut quotes = if is_csv { count_of(options.quote, bytes) } else { 0 };
+            let count_quotes = |bytes| if has_quotes(options) { count_of(options.quote, bytes) } else { 0 };
+            let mut quotes = count_quotes(bytes);
             while let Some(line_feed) = memrchr(b'\n', &bytes[..end]) {
                 let backslashes = || bytes[..line_feed].iter().rev().take_while(|&&byte| byte == b'\\').count();
-                quotes -= if is_csv { count_of(options.quote, &bytes[line_feed..end]) } else { 0 };
+                quotes -= count_quotes(&bytes[line_feed..end]);
                 if (if is_csv { quotes } else { backslashes() }) % 2 == 0 {
                     return Extent::Rows(line_feed + 1);
                 }
@@ -278,6 +291,20 @@ pub(crate) fn rows_of<'a>(mut rest: Piece<'a>, options: &CopyOptions) -> impl It
     })
 }
 
+/// Text with ESCAPE 'OFF' is spelt as CSV whose quote is NUL. A NUL there is a bad byte, and quotes nothing.
+fn has_quotes(options: &CopyOptions) -> bool {
+    options.format == CopyFormat::Csv && options.quote != 0
+}
+
+/// Whether a header of several lines has a whole line inside it that has as many fields as its first, as a row would.
+fn has_row_inside(header: &[u8], delimiter: u8) -> bool {
+    let mut lines = header.split_inclusive(|&byte| byte == b'\n');
+    let first = lines.next().unwrap_or_default();
+    let least = count_of(delimiter, first).max(usize::from(header.contains(&delimiter)));
+    lines.next_back();
+    lines.any(|line| count_of(delimiter, line) >= least)
+}
+
 /// In the text format, a carriage return after a backslash is data.
 fn ends_in_crlf(row: &[u8], options: &CopyOptions) -> bool {
     row.strip_suffix(b"\r\n").is_some_and(|before| {
@@ -310,7 +337,7 @@ fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {
         match bytes[position - 1..] {
             [b'\n', ..] if !is_quoted => return Extent::Rows(position),
             [first, next, ..] if is_quoted && first == escape && (next == quote || next == escape) => position += 1,
-            [first, ..] => is_quoted ^= first == quote,
+            [first, ..] => is_quoted ^= first == quote && has_quotes(options),
             [] => {}
         }
     }

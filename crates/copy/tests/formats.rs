@@ -1,7 +1,7 @@
 //! COPY from the client's bytes to rows, and back.
 
 use expr::{Column, ColumnId, Context};
-use ledgerline_copy::{PIECE_BYTES, Parser, Piece, RowWriter, Splitter};
+use ledgerline_copy::{Exporter, LoadFolder, PIECE_BYTES, ParquetReader, Parser, Piece, RowWriter, Splitter};
 use model::{Batch, Result, SqlState, Type, Value};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
@@ -9,17 +9,22 @@ use rand::prelude::*;
 
 const COLUMNS: [(&str, Type); 2] = [("id", Type::Int4), ("note", Type::Text)];
 
-fn load(options: &CopyOptions, data: &[u8], message_bytes: usize) -> Result<Vec<Vec<Value>>> {
-    let columns = (0..).zip(COLUMNS).map(|(id, (name, ty))| (Column { id: ColumnId(id), ty }, name.to_owned()));
-    let copy = CopyIn {
+fn copy_of(columns: &[(&str, Type)], options: &CopyOptions) -> CopyIn {
+    let columns = (0..).zip(columns).map(|(id, &(name, ty))| (Column { id: ColumnId(id), ty }, name.to_owned()));
+    CopyIn {
         table_name: "t".to_owned(),
+        second_digits: vec![None; columns.len()],
         columns: columns.collect(),
         not_null: Vec::new(),
-        second_digits: Vec::new(),
         options: options.clone(),
         origin: plan::CopyOrigin::Client,
         rejects: None,
-    };
+        partitions: None,
+    }
+}
+
+fn load(options: &CopyOptions, data: &[u8], message_bytes: usize) -> Result<Vec<Vec<Value>>> {
+    let copy = copy_of(&COLUMNS, options);
     let mut splitter = Splitter::new(options);
     let mut pieces = data.chunks(message_bytes).map(|message| splitter.push(message)).collect::<Result<Vec<_>>>()?;
     pieces.push(splitter.finish()?);
@@ -134,4 +139,101 @@ fn garbage_never_panics() {
         data.extend((0..random.random_range(0..16)).map(|_| b"1,\t\n\r\"\\.x\0\0\x02\xff".choose(random).unwrap()));
         _ = load(options, &data, 5);
     }
+}
+
+/// How many rows a load with a reject limit keeps, and how many it counts against the limit.
+fn sift(columns: &[(&str, Type)], options: &CopyOptions, data: &str) -> Result<(usize, u64)> {
+    let options = CopyOptions { may_mix_line_ends: true, ..options.clone() };
+    let mut splitter = Splitter::new(&options);
+    let pieces = [splitter.push(data.as_bytes())?, splitter.finish()?];
+    let mut parser = Parser::new(&copy_of(columns, &options), &Context::default())?;
+    let mut kept = 0;
+    let mut rejected = 0;
+    for piece in pieces.iter().flatten() {
+        let mut count = |row: ledgerline_copy::Rejection| {
+            rejected += row.rows;
+            Ok(())
+        };
+        kept += parser.sift(Piece::unpack(piece, 0), &mut count)?.rows();
+    }
+    Ok((kept, rejected))
+}
+
+#[test]
+fn a_rejected_row_takes_no_good_line_with_it() {
+    let header = CopyOptions { header: true, ..csv() };
+    let unescaped = CopyOptions { quote: 0, escape: 0, ..csv() };
+    for (options, data, expected) in [
+        (&csv(), "1,a\n2\",b\n3,c\n4,d\"\n5,e\n", None),
+        (&csv(), "x,\"b\n3,c\n4,d\"\n", None),
+        (&csv(), "1,a\r2,b\r", None),
+        (&csv(), "x,a\r2,b\r3,c\n", None),
+        (&text(), "1\tC:\\\n2\tb\n", None),
+        (&header, "id,\"note\n1,a\n", None),
+        (&header, "id,size in \"\n1,a\n2,6\"\n3,c\n", None),
+        (&header, "id,\"a\nlong\nnote\"\n1,a\n", Some((1, 0))),
+        (&csv(), "1,a\nx,\"two\nlines\"\n3,c\n", Some((2, 1))),
+        (&csv(), "1,a\n2,6\" b\nx,7\",c\n4,d\n", Some((2, 2))),
+        (&csv(), "1,a\rb\n2,c\n", Some((1, 1))),
+        (&unescaped, "1,a\0\n2,b\n3,\0c\n", Some((1, 2))),
+    ] {
+        let outcome = sift(&COLUMNS, options, data).map_err(|error| error.state.is_caused_by_data());
+        assert_eq!(outcome, expected.ok_or(true), "{data:?}");
+    }
+}
+
+const DOCUMENTS: [(&str, Type); 1] = [("document", Type::Jsonb)];
+
+/// It is large enough for its reader to ask for room.
+fn large_document() -> String {
+    format!("[\"{}\"]", "x".repeat(2 * memory::OVERSIZE_BYTES))
+}
+
+fn account_of(pool_bytes: usize) -> memory::Account {
+    memory::Broker::unguarded(pool_bytes, std::env::temp_dir()).account(0, false)
+}
+
+/// Does the work for a query that already holds so much that a small pool refuses it room.
+fn with_pool<T>(pool_bytes: usize, work: impl FnOnce() -> T) -> T {
+    let account = account_of(pool_bytes);
+    let _held = account.step(|| std::hint::black_box(Vec::<u8>::with_capacity(64 << 20)));
+    account.step(work)
+}
+
+#[test]
+fn a_want_of_memory_fails_a_load_of_text_and_rejects_no_row() {
+    let load = |pool_bytes| with_pool(pool_bytes, || sift(&DOCUMENTS, &text(), &(large_document() + "\n{\n")));
+    assert_eq!(load(1 << 30), Ok((1, 1)));
+    assert_eq!(load(1 << 20).unwrap_err().state, SqlState::OUT_OF_MEMORY);
+}
+
+#[test]
+fn a_want_of_memory_fails_a_load_of_parquet_and_rejects_no_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = LoadFolder { host: model::HostId(0), path: Some(directory.path().to_owned()) };
+    let export = plan::Export {
+        folder: String::new(),
+        file_name: Some("documents".to_owned()),
+        needs_empty_folder: false,
+        token: "token".to_owned(),
+        columns: vec![("document".to_owned(), Type::Text)],
+        options: None,
+        compression: None,
+    };
+    let context = Context::default();
+    let ample = account_of(1 << 30);
+    ledgerline_copy::begin_export(&export, &folder).unwrap();
+    let mut exporter = Exporter::new(&export, &folder, "writer".to_owned(), &context, &ample);
+    exporter.write(&Batch::from_rows(&[Type::Text.layout()], &[vec![Value::Text(large_document())]])).unwrap();
+    ledgerline_copy::publish_export(&export, &folder, &exporter.finish().unwrap()).unwrap();
+
+    let version = folder.list("documents").unwrap().remove(0).version;
+    let file = plan::LoadFile { version, host: None, readers: vec![model::SegmentId(0)], real_name: None };
+    let load = |pool_bytes| {
+        let mut reader = ParquetReader::open(&folder, &file, 0, &copy_of(&DOCUMENTS, &text()), &context, &ample)?;
+        reader.decode()?;
+        with_pool(pool_bytes, || reader.next_batch(&mut |_| Ok(())))
+    };
+    assert_eq!(load(1 << 30).unwrap().unwrap().rows(), 1);
+    assert_eq!(load(1 << 20).err().map(|error| error.state), Some(SqlState::OUT_OF_MEMORY));
 }

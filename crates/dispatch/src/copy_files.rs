@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
-use copy::{HostFiles, Sharing};
+use copy::{HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
@@ -47,7 +47,7 @@ impl Dispatch {
         };
         let give_up_at = Instant::now() + RETRY_FOR;
         loop {
-            match self.list(pattern, *is_parquet, leader.segments()).await {
+            match self.list(pattern, *is_parquet, leader.segments(), &mut MatchedFiles::default()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(LONGEST_PAUSE).await;
                 }
@@ -77,9 +77,10 @@ impl Dispatch {
             }
             listed.push(&load.origin);
             let mut files = Vec::new();
+            let mut matched = MatchedFiles::default();
             for location in locations {
                 let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
-                files.extend(self.list(location, *is_parquet, segments).await.map_err(context)?);
+                files.extend(self.list(location, *is_parquet, segments, &mut matched).await.map_err(context)?);
             }
             // Several of Greenplum's locations often name one folder, so that more servers share the work.
             let mut seen = HashSet::new();
@@ -90,7 +91,13 @@ impl Dispatch {
     }
 
     /// The files go only to `segments`, though the cluster may have more by now.
-    async fn list(&self, location: &str, is_parquet: bool, segments: u16) -> Result<Vec<LoadFile>> {
+    async fn list(
+        &self,
+        location: &str,
+        is_parquet: bool,
+        segments: u16,
+        matched: &mut MatchedFiles,
+    ) -> Result<Vec<LoadFile>> {
         let location = Location::parse(location)?;
         let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
         let (files, place) = if let Some((bucket, key)) = bucket_and_key(&location.path) {
@@ -104,6 +111,7 @@ impl Dispatch {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
             let hosts = ask_hosts(&location, sharing, dispatcher, leader, segments).await?;
+            matched.add(&hosts, sharing)?;
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
         };
         if files.is_empty() {

@@ -43,6 +43,7 @@ pub use outlet::Resumption;
 pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, UnconfirmedKeys, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
+pub use replay::ClientStream;
 pub use rows::{Delivery, Field, Fields, Rows, Spool};
 pub use sequences::{DrawnValues, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};

@@ -35,7 +35,7 @@ use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
-use crate::replay::Replay;
+use crate::replay::{ClientStream, Replay};
 use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::sequences::SequenceUser;
@@ -112,7 +112,7 @@ impl Dispatch {
     }
 
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
-    pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientData>) -> Result<Finished> {
+    pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
@@ -143,11 +143,17 @@ impl Dispatch {
         &self,
         mut options: planner::Options,
         delivery: &Delivery<'_>,
-        mut client_data: Option<ClientData>,
+        client: Option<ClientStream>,
     ) -> Result<Finished> {
+        let is_gathered = client.as_ref().is_some_and(|client| client.is_gathered);
+        let mut client_data = client.map(|client| client.pieces);
         // A client's data cannot be asked for twice, so it must be kept.
         let is_repeatable = (client_data.is_none() || self.view.is_mirrored) && self.is_repeatable();
-        let mut replay = client_data.take_if(|_| is_repeatable).map(|live| Replay::new(live, &self.memory));
+        let mut replay =
+            client_data.take_if(|_| is_repeatable || is_gathered).map(|live| Replay::new(live, &self.memory));
+        if let Some(replay) = replay.as_mut().filter(|_| is_gathered) {
+            replay.gather().await?;
+        }
         let mut give_up_at = None;
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
@@ -184,6 +190,10 @@ impl Dispatch {
             }
             self.record.retry(&error);
             if error.retry == Retry::WithMoreMemory {
+                // There is one permit, and it is not to be held while waiting for a client.
+                if let Some(replay) = &mut replay {
+                    replay.gather().await?;
+                }
                 memory_retry = Some(self.view.leader.permit_memory_retry().await?);
             }
             if error.retry == Retry::WithoutCheckpoints {

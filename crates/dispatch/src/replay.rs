@@ -2,6 +2,9 @@
 //!
 //! Invariant: each attempt is fed every piece of the round, from the first and in order. Its channel is closed, which
 //! tells it that the data is complete, only after the last.
+//!
+//! A round may also be *gathered*: all of its data is kept before it asks to be admitted, so it never holds a segment's
+//! memory while it waits for its client.
 
 use memory::{Account, Reservation, SpillFile, SpillWriter};
 use model::{Batch, Result, SqlError, SqlState};
@@ -15,8 +18,17 @@ const IN_MEMORY_BYTES: usize = 512 << 10;
 /// A load that is spread over thousands of partitions has very long rounds, which must not fill the disk of the log.
 const MOST_KEPT_BYTES: u64 = 64 << 30;
 
+/// The data of one round, which ends when the channel is closed.
+pub struct ClientStream {
+    pub pieces: ClientData,
+    /// Whether to wait for all of it before the round begins.
+    pub is_gathered: bool,
+}
+
 pub(crate) struct Replay {
     live: ClientData,
+    /// The piece at which gathering stopped, since it could not be kept. It comes before those in `live`.
+    unkept: Option<Batch>,
     /// `None` once a piece could not be kept, as when the disk is full. The load goes on, but cannot be run again.
     kept: Option<Kept>,
 }
@@ -24,6 +36,8 @@ pub(crate) struct Replay {
 /// Pieces in order: those in `memory`, then those in `files`, then those in `writer`.
 struct Kept {
     account: Account,
+    /// How many were kept whole. A write that failed may have left one more in the file.
+    pieces: usize,
     total_bytes: u64,
     memory: Vec<Batch>,
     reservation: Reservation,
@@ -36,18 +50,30 @@ impl Replay {
         let reservation = account.reservation();
         let kept = Kept {
             account: account.clone(),
+            pieces: 0,
             total_bytes: 0,
             memory: Vec::new(),
             reservation,
             files: Vec::new(),
             writer: None,
         };
-        Replay { live, kept: Some(kept) }
+        Replay { live, unkept: None, kept: Some(kept) }
     }
 
     /// Whether it has every piece that the client has sent so far.
     pub fn is_complete(&self) -> bool {
         self.kept.is_some()
+    }
+
+    /// Waits for the rest of the round's data, or for as much of it as can be kept.
+    pub async fn gather(&mut self) -> Result<()> {
+        let Some(kept) = &mut self.kept else { return Ok(()) };
+        while self.unkept.is_none()
+            && let Some(piece) = self.live.recv().await.transpose()?
+        {
+            self.unkept = kept.push(&piece).is_err().then_some(piece);
+        }
+        Ok(())
     }
 
     /// Runs one attempt on the round's data.
@@ -74,11 +100,20 @@ impl Replay {
         for piece in &kept.memory {
             send(piece.clone()).await;
         }
+        let mut unsent = kept.pieces - kept.memory.len();
         for file in &kept.files {
             let mut reader = file.reader();
-            while let Some(piece) = kept.account.step(|| reader.next()).transpose()? {
+            while unsent > 0
+                && let Some(piece) = kept.account.step(|| reader.next()).transpose()?
+            {
+                unsent -= 1;
                 send(piece).await;
             }
+        }
+        if let Some(piece) = self.unkept.take() {
+            tracing::warn!("this round of a COPY cannot be kept, and will not survive a failover");
+            self.kept = None;
+            send(piece).await;
         }
         while let Some(piece) = self.live.recv().await.transpose()? {
             if let Some(Err(error)) = self.kept.as_mut().map(|kept| kept.push(&piece)) {
@@ -101,11 +136,13 @@ impl Kept {
         let has_spilled = self.writer.is_some() || !self.files.is_empty();
         if !has_spilled && bytes <= IN_MEMORY_BYTES && self.reservation.try_resize(bytes) {
             self.memory.push(piece.clone());
-            return Ok(());
+        } else {
+            self.account.step(|| match &mut self.writer {
+                Some(writer) => writer.write(piece),
+                none => none.insert(self.account.spill()?).write(piece),
+            })?;
         }
-        self.account.step(|| match &mut self.writer {
-            Some(writer) => writer.write(piece),
-            none => none.insert(self.account.spill()?).write(piece),
-        })
+        self.pieces += 1;
+        Ok(())
     }
 }

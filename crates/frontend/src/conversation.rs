@@ -100,6 +100,7 @@ impl Conversation {
                 Ok(()) => {}
                 Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => return Err(error),
                 Err(error) => {
+                    let error = self.session.account_for_exports(error);
                     self.session.fail();
                     self.send_notices();
                     self.wire.outgoing.error("ERROR", &error);

@@ -1,9 +1,13 @@
 //! The ways in which a running statement is stopped from outside: cancel, time-out and a client that has gone.
 //!
 //! Stopping a statement is dropping its future. So a session guards each wait that is safe to abandon, and leaves
-//! unguarded the one that is not: a commit, whose outcome the client must hear.
+//! unguarded the one that is not: a commit, whose outcome the client must hear. Where such a wait lies inside a guarded
+//! one, as when an export publishes its files, the session defers interruptions instead.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use model::{Result, RoleId, SqlError, SqlState};
@@ -72,7 +76,11 @@ impl Handle {
     /// Begins a statement. A cancel that came between statements was meant for the last one.
     pub fn arm(&self, timeout: Option<Duration>) -> Guard {
         self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
-        Guard { interruption: self.interruption.subscribe(), deadline: timeout.map(|timeout| Instant::now() + timeout) }
+        Guard {
+            interruption: self.interruption.subscribe(),
+            deadline: timeout.map(|timeout| Instant::now() + timeout),
+            is_deferred: Arc::default(),
+        }
     }
 }
 
@@ -85,12 +93,20 @@ fn timed_out() -> SqlError {
 pub struct Guard {
     interruption: watch::Receiver<Option<SqlError>>,
     deadline: Option<Instant>,
+    /// Shared by all of a statement's guards.
+    is_deferred: Arc<AtomicBool>,
 }
 
 impl Guard {
+    /// While this is set, none of the statement's guards abandons its work. Only that work itself may clear it.
+    pub fn defer_interruptions(&self, is_deferred: bool) {
+        self.is_deferred.store(is_deferred, Relaxed);
+    }
+
     /// For work that does not wait, and so cannot be abandoned from outside.
     pub fn check(&self) -> Result<()> {
         match &*self.interruption.borrow() {
+            _ if self.is_deferred.load(Relaxed) => Ok(()),
             Some(error) => Err(error.clone()),
             None if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) => Err(timed_out()),
             None => Ok(()),
@@ -105,11 +121,19 @@ impl Guard {
             }
         };
         let interrupted = async { self.interruption.wait_for(Option::is_some).await.ok()?.clone() };
-        tokio::select! {
+        let mut work = pin!(work);
+        let error = tokio::select! {
             biased;
-            Some(error) = interrupted => Err(error),
-            () = expired => Err(timed_out()),
-            outcome = work => outcome,
-        }
+            Some(error) = interrupted => error,
+            () = expired => timed_out(),
+            outcome = &mut work => return outcome,
+        };
+        let is_deferred = || self.is_deferred.load(Relaxed);
+        std::future::poll_fn(|context| match is_deferred().then(|| work.as_mut().poll(context)) {
+            Some(Poll::Ready(outcome)) => Poll::Ready(outcome),
+            Some(Poll::Pending) if is_deferred() => Poll::Pending,
+            _ => Poll::Ready(Err(error.clone())),
+        })
+        .await
     }
 }

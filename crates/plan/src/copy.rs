@@ -138,6 +138,8 @@ pub struct LoadFile {
     pub host: Option<HostId>,
     /// The segments that read this file. They take turns at a Parquet file's row groups; any other file has one reader.
     pub readers: Vec<SegmentId>,
+    /// Its own path inside the load folder, if it was reached through a link.
+    pub real_name: Option<String>,
 }
 
 /// What a load does with rows that it cannot read, if not fail at the first.

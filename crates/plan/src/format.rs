@@ -8,7 +8,7 @@ use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError, StorageId, Type};
 
 use crate::copy::{Compression, CopyFormat, Encoding, Export, FileVersion, RejectLimit, RejectLog};
-use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
+use crate::logical::{Check, CopyIn, CteId, LoadedPartitions, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
@@ -65,6 +65,7 @@ model::formats! {
         0 => version: FileVersion,
         1 => host: Option<HostId>,
         2 => readers: Vec<SegmentId>,
+        #[advisory(V2)] 3 => real_name: Option<String>,
     }
 
     struct RejectPolicy { 0 => limit: RejectLimit, 1 => log: Option<RejectLog> }
@@ -96,7 +97,10 @@ model::formats! {
         4 => options: CopyOptions,
         5 => origin: CopyOrigin,
         6 => rejects: Option<RejectPolicy>,
+        #[advisory(V2)] 7 => partitions: Option<LoadedPartitions>,
     }
+
+    struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }
 
     struct Series {
         0 => column: Column,

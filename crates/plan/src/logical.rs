@@ -191,6 +191,15 @@ pub struct CopyIn {
     pub options: CopyOptions,
     pub origin: CopyOrigin,
     pub rejects: Option<RejectPolicy>,
+    /// Set if each row's partition can be found as it is read. The insert finds it too, but no longer knows its line.
+    pub partitions: Option<LoadedPartitions>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoadedPartitions {
+    pub partitioning: model::catalog::Partitioning,
+    /// The positions of the key's columns among those that are read.
+    pub key: Vec<usize>,
 }
 
 /// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.

@@ -6,13 +6,20 @@
 //!
 //! A round leaves a file in each partition that it touches. So once a round has touched many, the later ones are longer.
 //!
+//! A running round holds memory that admission has promised it, and its client may be slow, or be waiting for another
+//! of its own streams that is queued. So a round that has waited for its client ends early as soon as any query is
+//! queued, and the load's later rounds are gathered on the coordinator's disk before they ask to be admitted.
+//!
 //! Invariant: each piece of the input is in exactly one round, and the transaction is told of no round until all of
 //! them have succeeded.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dispatch::{Delivery, Dispatch, Finished};
+use dispatch::{ClientStream, Delivery, Dispatch, Finished, QueryRecord, QueryState};
 use memory::Reservation;
 use model::{Batch, QueryId, Result, SqlError};
 use monitor::{CopyProgress, Handle};
@@ -31,6 +38,9 @@ pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 
 /// A round is once more as long for every so many partitions that it is expected to touch.
 const PARTITIONS_A_ROUND: u64 = 16;
+
+/// A round gives way to queued queries once it has waited this long for its client, in all.
+const CLIENT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -54,6 +64,8 @@ pub(crate) struct Load<'a> {
     pub session: &'a Handle,
     /// How much of a client's stream makes a round.
     pub round_bytes: u64,
+    /// The same for a round that is gathered. It is finite even in a load that would otherwise be one round.
+    pub gathered_bytes: u64,
     /// The most partitions that a round has touched on one segment.
     pub partitions: AtomicU64,
 }
@@ -62,6 +74,15 @@ pub(crate) struct Load<'a> {
 struct Round {
     query: QueryId,
     task: AbortOnDropHandle<Result<Finished>>,
+}
+
+/// The client's side of the round that is taking its data.
+struct Feed {
+    /// `None` once the round has been ended early.
+    sender: Option<mpsc::Sender<Result<Batch>>>,
+    record: Arc<QueryRecord>,
+    /// How long the round has waited for the client.
+    waited: Duration,
 }
 
 impl Load<'_> {
@@ -107,20 +128,42 @@ impl Load<'_> {
         // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
         let mut next = pieces.next().await?;
         let mut is_first = true;
+        let mut is_gathered = false;
         while is_first || next.is_some() {
             let slot = started.reserve().await.map_err(|_| SqlError::internal("a load outlived its rounds"))?;
             let (sender, receiver) = mpsc::channel(1);
-            slot.send(Round::start(self.dispatch.round(is_first, Vec::new()), Some(receiver)));
+            let dispatch = self.dispatch.round(is_first, Vec::new());
+            let mut feed = Feed { sender: Some(sender), record: dispatch.record.clone(), waited: Duration::ZERO };
+            slot.send(Round::start(dispatch, Some(ClientStream { pieces: receiver, is_gathered })));
             is_first = false;
+            let round_bytes = if is_gathered { self.gathered_bytes } else { self.round_bytes };
             let mut bytes = 0;
-            while let Some(piece) = next.take_if(|_| bytes < self.round_bytes.saturating_mul(self.stretch())) {
+            while let Some(sender) = &feed.sender
+                && let Some(piece) = next.take_if(|_| bytes < round_bytes.saturating_mul(self.stretch()))
+            {
                 bytes += copy::Piece::unpack(&piece, 0).bytes.len() as u64;
                 // If the round has stopped listening, it has an error of its own to report.
                 let _ = sender.send(Ok(piece)).await;
-                next = pieces.next().await?;
+                next = self.wait_for_client(pieces.next(), &mut feed).await?;
             }
+            is_gathered |= feed.sender.is_none();
         }
         Ok(())
+    }
+
+    /// Waits for the next piece, and meanwhile ends the round if its wait holds up others.
+    async fn wait_for_client<T>(&self, piece: impl Future<Output = T>, feed: &mut Feed) -> T {
+        let mut piece = pin!(piece);
+        loop {
+            let began = Instant::now();
+            let outcome = tokio::time::timeout(CLIENT_PATIENCE, &mut piece).await;
+            feed.waited += began.elapsed();
+            let is_wanted = feed.waited >= CLIENT_PATIENCE && self.dispatch.view.leader.has_queued_queries();
+            feed.sender.take_if(|_| is_wanted && feed.record.status().state == QueryState::Running);
+            if let Ok(piece) = outcome {
+                return piece;
+            }
+        }
     }
 
     async fn finish(&self, round: Round, written: &mut Written) -> Result<()> {
@@ -153,7 +196,7 @@ impl Load<'_> {
 }
 
 impl Round {
-    fn start(dispatch: Dispatch, client_data: Option<mpsc::Receiver<Result<Batch>>>) -> Round {
+    fn start(dispatch: Dispatch, client_data: Option<ClientStream>) -> Round {
         let query = dispatch.record.id();
         let task = tokio::spawn(async move { dispatch.run(&Delivery::Keep, client_data).await });
         Round { query, task: AbortOnDropHandle::new(task) }

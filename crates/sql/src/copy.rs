@@ -2,9 +2,9 @@
 
 use expr::Column;
 use itertools::Itertools;
-use model::catalog::Privileges;
+use model::catalog::{Privileges, Table};
 use model::{LockMode, Result, SqlError, SqlState};
-use plan::logical::{CopyIn, Logical};
+use plan::logical::{CopyIn, LoadedPartitions, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, Encoding, RejectPolicy};
 
 use crate::binder::Binder;
@@ -68,17 +68,37 @@ impl Binder<'_> {
         };
         let not_null = positions.iter().positions(|position| table.columns[*position].not_null).collect();
         let second_digits = positions.iter().map(|position| table.columns[*position].second_digits).collect();
+        let partitions = loaded_partitions(&table, &positions);
         let value = |(position, (column, _)): (usize, &(Column, String))| {
             Ok((position, round_time((*column).into(), table.columns[position].second_digits)?))
         };
         let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
-        let copy =
-            CopyIn { table_name: table.name.name.clone(), columns, not_null, second_digits, options, origin, rejects };
+        let copy = CopyIn {
+            table_name: table.name.name.clone(),
+            columns,
+            not_null,
+            second_digits,
+            options,
+            origin,
+            rejects,
+            partitions,
+        };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
         let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;
         let count = self.count_rows(plan);
         self.finish_write(verb, table, count, false)
     }
+}
+
+/// `None` unless the whole of a partition key is read, and is stored as it is read.
+fn loaded_partitions(table: &Table, loaded: &[usize]) -> Option<LoadedPartitions> {
+    let partitioning = Some(&table.partitioning).filter(|it| it.is_declared())?;
+    let position = |key: &_| {
+        let mut columns = loaded.iter().map(|&position| &table.columns[position]);
+        columns.position(|column| column.number == *key && column.second_digits.is_none())
+    };
+    let key = partitioning.key_columns().iter().map(position).collect::<Option<Vec<_>>>()?;
+    (!key.is_empty()).then(|| LoadedPartitions { partitioning: partitioning.clone(), key })
 }
 
 fn origin(copy: &Copy) -> Result<CopyOrigin> {

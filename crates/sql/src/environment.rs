@@ -28,6 +28,10 @@ pub trait Environment {
     fn new_table_partitions(&self) -> u32 {
         1
     }
+    /// Whether the transaction is READ ONLY.
+    fn is_read_only(&self) -> bool {
+        false
+    }
     /// Whether it interprets the calls that [`crate::Bound::call`] asks for.
     fn runs_calls(&self) -> bool {
         false

@@ -125,6 +125,7 @@ impl Binder<'_> {
             },
             options: options.unwrap_or(CopyOptions::new(CopyFormat::Text)),
             rejects: self.reject_policy(table, external)?,
+            partitions: None,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (plan, values) = self.project(Logical::CopyIn(load), named)?;
@@ -144,6 +145,9 @@ impl Binder<'_> {
             let message = format!("the error log of external table \"{}\" has been dropped", table.name.name);
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message).hint("Create the external table again."));
         };
+        if self.is_read_only_for(&log.name) {
+            return Ok(Some(RejectPolicy { limit, log: None }));
+        }
         self.lock(log.id, LockMode::Append);
         Ok(Some(RejectPolicy { limit, log: Some(self.as_reject_log(&log)?) }))
     }

@@ -53,7 +53,7 @@ pub fn csv(ids: Range<u64>) -> String {
     ids.map(|id| format!("{id},\"{:016x}\n7,\"\"x\"\"\"\n", id.wrapping_mul(0x9e37_79b9_7f4a_7c15))).collect()
 }
 
-fn parquet(columns: Vec<(&str, ArrayRef)>, compression: Compression) -> Vec<u8> {
+pub fn parquet(columns: Vec<(&str, ArrayRef)>, compression: Compression) -> Vec<u8> {
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let properties = WriterProperties::builder().set_compression(compression).set_max_row_group_row_count(Some(30_000));
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
@@ -62,7 +62,7 @@ fn parquet(columns: Vec<(&str, ArrayRef)>, compression: Compression) -> Vec<u8> 
 }
 
 /// The SQLSTATE, and where the error says that it happened.
-async fn failure(session: &Session, sql: &str) -> String {
+pub async fn failure(session: &Session, sql: &str) -> String {
     let error = session.try_rows(sql).await.expect_err(sql);
     let error = error.as_db_error().expect("an error from the server");
     format!("{}: {}", error.code().code(), error.where_().unwrap_or_default())
@@ -371,4 +371,82 @@ async fn with_a_host_down_shared_files_are_loaded_and_its_own_are_not_skipped() 
     fs::remove_file(folder.join("h1/rows.csv")).unwrap();
     fs::hard_link(folder.join("h0/rows.csv"), folder.join("h1/rows.csv")).unwrap();
     assert!(session.error("COPY t FROM 'rows.csv' CSV").await.contains("would be loaded twice"));
+}
+
+#[tokio::test]
+async fn a_stalled_client_gives_way_to_the_loads_behind_it() {
+    let (cluster, session, _) = cluster_with_folder(3, 1).await;
+    for setting in ["on", "off"] {
+        session.run("TRUNCATE t").await;
+        let mut streams = Vec::new();
+        // They are more than admission lets in at once, and each stalls until all have stored some rows.
+        for stream in 0..24 {
+            let loader = cluster.connect().await;
+            loader.run(&format!("SET ledgerline.mirror_statements = {setting}")).await;
+            let mut sink = Box::pin(loader.copy_in("COPY t FROM STDIN CSV").await.unwrap());
+            sink.send(Bytes::from(csv(stream * 40_000..stream * 40_000 + 20_000))).await.unwrap();
+            streams.push((loader, sink));
+        }
+        let storing = "SELECT count(*) FROM pg_stat_progress_copy WHERE tuples_processed > 0";
+        eventually("every load is admitted", async || (session.value(storing).await == "24").then_some(())).await;
+        for (stream, (_, sink)) in (0..).zip(&mut streams) {
+            sink.send(Bytes::from(csv(stream * 40_000 + 20_000..(stream + 1) * 40_000))).await.unwrap();
+        }
+        for (_, sink) in &mut streams {
+            assert_eq!(sink.as_mut().finish().await.unwrap(), 40_000);
+        }
+        assert_eq!(session.value(TALLY).await, "960000|960000|0|959999");
+    }
+}
+
+#[tokio::test]
+async fn a_row_without_a_partition_is_named_by_its_line_and_may_be_rejected() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let create = "CREATE TABLE p (note text, id bigint) PARTITION BY RANGE (id);
+                  CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10)";
+    session.run(create).await;
+    write(&folder, "rows", "1,a\n20,b\n3,c\n");
+    write(&folder, "ids", parquet(vec![("id", Arc::new(Int64Array::from(vec![4, 5, 60])))], Compression::SNAPPY));
+    let text = "COPY p (id, note) FROM 'rows' CSV";
+    let binary = "COPY p (id) FROM 'ids' (FORMAT parquet)";
+    assert_eq!(failure(&session, text).await, "23514: COPY p, file \"rows\", line 2");
+    assert_eq!(failure(&session, binary).await, "23514: COPY p, file \"ids\", row 3");
+    for load in [text, binary] {
+        session.run(&format!("{load} LOG ERRORS SEGMENT REJECT LIMIT 2")).await;
+    }
+    assert_eq!(session.rows("SELECT id FROM p ORDER BY id").await, ["1", "3", "4", "5"]);
+    let rejected = "SELECT linenum, errcode, rawdata FROM p_errors ORDER BY 1";
+    assert_eq!(session.rows(rejected).await, ["2|23514|20,b", "3|23514|NULL"]);
+}
+
+#[tokio::test]
+async fn values_that_parquet_spells_as_text_arrive_exactly_or_not_at_all() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let other = parquet(vec![("other", Arc::new(Int64Array::from(vec![1])))], Compression::SNAPPY);
+    let load = async |ty: &str, path: &str| {
+        session.run(&format!("DROP TABLE IF EXISTS v; CREATE TABLE v (v {ty})")).await;
+        let rows = session.try_rows(&format!("COPY v FROM '{path}' (FORMAT parquet); TABLE v")).await;
+        rows.map(|rows| rows.concat()).unwrap_or_else(|error| testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    for (ty, value, expected) in [
+        ("numeric(5,2)", "0.0800", "0.08"),
+        ("numeric(5,2)", "8.25e-2", "22003"),
+        ("real", "0.1", "0.1"),
+        ("real", "16777217", "22003"),
+        ("float8", "1.0E10", "10000000000"),
+        ("float8", "9007199254740993", "22003"),
+        ("date", "2025-03-01 00%3A00%3A00", "2025-03-01"),
+        ("date", "2025-03-01 10%3A00%3A00", "22008"),
+        ("timestamp", "2025-03-01 10%3A00%3A00.5", "2025-03-01 10:00:00.5"),
+        ("timestamp", "2025-03-01 10%3A00%3A00.1234567", "22008"),
+        ("timestamp", "2025-03-01 10%3A00%3A00+02", "22008"),
+        ("varchar(2)", "ab ", "22001"),
+    ] {
+        write(&folder, &format!("v={value}/part"), &other);
+        assert_eq!(load(ty, &format!("v={value}/part")).await, expected, "{value} as {ty}");
+    }
+    for (ty, value, expected) in [("varchar(2)", "ab ", "22001"), ("interval", "0.0000001 seconds", "22003")] {
+        write(&folder, "text", parquet(vec![("v", Arc::new(StringArray::from(vec![value])))], Compression::SNAPPY));
+        assert_eq!(load(ty, "text").await, expected, "{value} as {ty}");
+    }
 }

@@ -307,15 +307,21 @@ async fn limits_views_and_signals_span_the_coordinators_and_a_failover() {
 
 #[tokio::test]
 async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a_dead_one() {
-    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (cluster, _, folder) = crate::loading::cluster_with_folder(3, 1).await;
+    crate::loading::write(&folder, "one", "1\n");
     let status = cluster.status().await;
     let [leader, doomed, other] = coordinators(&status);
     let observer = cluster.connect_at(&leader).await;
-    observer.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
-    // A load that has begun keeps its memory until its client ends it.
+    observer.run("CREATE EXTERNAL TABLE one (n int) LOCATION ('one') FORMAT 'text'").await;
+    // A load of files keeps its memory until it ends.
+    let start_endless_load = async |host: &str| {
+        let session = cluster.connect_at(host).await;
+        let load = "COPY (SELECT n FROM one, pg_sleep(600)) TO 'never'";
+        tokio::spawn(async move { session.try_rows(load).await })
+    };
     let start_load = async |host: &str| {
         let session = cluster.connect_at(host).await;
-        let mut load = Box::pin(session.copy_in::<_, bytes::Bytes>("COPY t FROM STDIN").await.unwrap());
+        let mut load = Box::pin(session.copy_in::<_, bytes::Bytes>("COPY t (id) FROM STDIN").await.unwrap());
         futures::SinkExt::send(&mut load, "1\n".repeat(1 << 20).into()).await.unwrap();
         (session, load)
     };
@@ -325,7 +331,7 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
     };
     let mut loads = Vec::new();
     while count("queued").await == 0 {
-        loads.push(start_load(&doomed).await);
+        loads.push(start_endless_load(&doomed).await);
         eventually("it is listed", async || {
             (count("queued").await + count("running").await == loads.len()).then_some(())
         })

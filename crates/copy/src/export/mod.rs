@@ -3,7 +3,8 @@
 //! Writers put their files in a folder of drafts, whose name hides it from loads, from Spark and from globs. Once all
 //! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it.
 //!
-//! Invariant: a failed attempt's files are never published, since no one reports them.
+//! Invariant: a failed attempt's files are never published, since no one reports them. And a folder that must be empty
+//! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
 
 mod file;
 mod place;
@@ -22,6 +23,8 @@ use crate::LoadFolder;
 const FILE_BYTES: u64 = 256 << 20;
 /// What Hadoop's tools wait for.
 const SUCCESS: &str = "_SUCCESS";
+/// Held by the one export that is publishing into a folder which must be empty.
+const CLAIM: &str = "_publishing";
 
 /// One writer's share of an export. If that goes to a bucket, every method blocks.
 pub struct Exporter {
@@ -87,29 +90,68 @@ fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
     Place::find(folder, &export.folder)?.join(&format!("_writing-{}", export.token))
 }
 
-/// Makes the folder of drafts. This and the next two are for the coordinator, and they block.
+/// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
 pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
-    if export.needs_empty_folder && Place::find(folder, &export.folder)?.has_files()? {
-        return Err(SqlError::new(SqlState::DUPLICATE_FILE, format!("folder \"{}\" is not empty", export.folder))
-            .hint("Name a new folder. A writable external table adds files to one that has some."));
+    if export.needs_empty_folder {
+        check_is_empty(export, &Place::find(folder, &export.folder)?)?;
     }
     drafts_of(export, folder)?.make()
 }
 
+fn check_is_empty(export: &Export, destination: &Place) -> Result<()> {
+    if destination.has_files()? {
+        return Err(SqlError::new(SqlState::DUPLICATE_FILE, format!("folder \"{}\" is not empty", export.folder))
+            .hint("Name a new folder. A writable external table adds files to one that has some."));
+    }
+    Ok(())
+}
+
+/// Moves the drafts into place. An error other than 08007 means that none of them is there.
 pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
+    let source = drafts_of(export, folder)?;
     let destination = Place::find(folder, &export.folder)?;
+    if !export.needs_empty_folder {
+        return move_drafts(export, &source, &destination, drafts);
+    }
+    if !destination.claim(CLAIM, &export.token)? {
+        let message = format!("folder \"{}\" has been claimed by another export", export.folder);
+        return Err(SqlError::new(SqlState::DUPLICATE_FILE, message)
+            .hint(format!("Name a new folder. If that export's coordinator died, delete the folder's {CLAIM}.")));
+    }
+    let published =
+        check_is_empty(export, &destination).and_then(|()| move_drafts(export, &source, &destination, drafts));
+    // A claim that stays behind is hidden, and changes nothing about this export's outcome.
+    let _ = destination.remove(CLAIM);
+    published
+}
+
+fn move_drafts(export: &Export, source: &Place, destination: &Place, drafts: &[String]) -> Result<()> {
     let name = |(position, draft): (usize, &String)| {
         let numbered = || format!("part-{}-{position:05}{}", export.token, export.extension());
         (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
     let published = destination
-        .take_from(&drafts_of(export, folder)?, &names)
+        .take_from(source, &names)
         .and_then(|()| if export.needs_empty_folder { destination.create(SUCCESS)?.finish() } else { Ok(()) });
-    if published.is_err() && export.file_name.is_none() {
-        names.iter().for_each(|(_, name)| _ = destination.remove(name));
+    let Err(error) = published else { return Ok(()) };
+    let is_undone = if export.file_name.is_some() {
+        // The file that it has replaced cannot be brought back.
+        drafts.iter().all(|draft| source.still_has(draft))
+    } else {
+        // A copy that the store is still making fails once its draft is gone.
+        let _ = source.remove_all();
+        let success = export.needs_empty_folder.then_some(SUCCESS);
+        let mut made = success.into_iter().chain(names.iter().map(|(_, name)| name.as_str()));
+        made.all(|name| destination.remove(name).is_ok())
+    };
+    if is_undone {
+        return Err(error);
     }
-    published
+    let message = format!("the export to \"{}\" failed, and some of its files may be in place", export.folder);
+    Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+        .detail(error.message.clone())
+        .hint("Look at the folder before you run it again."))
 }
 
 pub fn remove_drafts(export: &Export, folder: &LoadFolder) -> Result<()> {

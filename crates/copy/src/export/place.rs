@@ -76,6 +76,17 @@ impl Place {
         })
     }
 
+    /// Makes a file unless there is one of that name. Of several that try at once, each with its `mark`, one is told true.
+    pub fn claim(&self, name: &str, mark: &str) -> Result<bool> {
+        match self.join(name)? {
+            Place::Local(path) => match File::create_new(&path) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+                made => made.map(|_| true).map_err(|error| unwritable(&path, error)),
+            },
+            Place::Remote(key) => key.claim(mark),
+        }
+    }
+
     /// Brings files here from another folder, each under a new name.
     pub fn take_from(&self, other: &Place, names: &[(String, String)]) -> Result<()> {
         match (other, self) {
@@ -93,10 +104,24 @@ impl Place {
         }
     }
 
+    /// A file that is not there counts as removed.
     pub fn remove(&self, name: &str) -> Result<()> {
         match self.join(name)? {
-            Place::Local(path) => fs::remove_file(&path).map_err(|error| unwritable(&path, error)),
-            Place::Remote(key) => key.remove(),
+            Place::Local(path) => match fs::remove_file(&path) {
+                Err(_) if matches!(path.try_exists(), Ok(false)) => Ok(()),
+                removed => removed.map_err(|error| unwritable(&path, error)),
+            },
+            Place::Remote(key) => {
+                key.remove().or_else(|error| if error.state == SqlState::UNDEFINED_FILE { Ok(()) } else { Err(error) })
+            }
+        }
+    }
+
+    /// Whether a draft is still here. In a bucket it always is, since publishing copies it.
+    pub fn still_has(&self, draft: &str) -> bool {
+        match self {
+            Place::Local(path) => path.join(draft).exists(),
+            Place::Remote(_) => true,
         }
     }
 

@@ -12,7 +12,8 @@ use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
 
-use super::spark;
+use super::{spark, spelt};
+use crate::piece::fault_of_row;
 
 const MICROSECONDS: u8 = 6;
 
@@ -89,17 +90,15 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
         DataType::Float64 => floats(array.as_primitive::<Float64Type>().iter(), to, fault),
         DataType::Utf8View => {
             let values = array.as_string_view().iter().map(|value| value.map(str::as_bytes));
-            strings(values, ValueReader::new(to, Format::Text, context)?, fault)?
+            strings(values, to, Format::Text, context, fault)?
         }
-        DataType::BinaryView => {
-            strings(array.as_binary_view().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
-        }
+        DataType::BinaryView => strings(array.as_binary_view().iter(), to, Format::Binary, context, fault)?,
         DataType::FixedSizeBinary(spark::INT96_BYTES) if matches!(to, Type::Timestamp | Type::TimestampTz) => {
             exact(&mut spark::int96_seconds(array.as_fixed_size_binary()).map(|value| value.map(Ok)), to, fault)
         }
         DataType::List(_) => arrays(array.as_list(), to, context, fault)?,
         DataType::FixedSizeBinary(_) => {
-            strings(array.as_fixed_size_binary().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
+            strings(array.as_fixed_size_binary().iter(), to, Format::Binary, context, fault)?
         }
         other => return Err(SqlError::unsupported(format!("Parquet's type {other}"))),
     })
@@ -228,7 +227,7 @@ fn rescale(Numeric { mantissa, scale: from, .. }: Numeric, to: u8) -> Option<i12
     if from < to { Some(mantissa.saturating_mul(factor)) } else { (mantissa % factor == 0).then(|| mantissa / factor) }
 }
 
-/// As an exact number, a float is the shortest decimal that names it: 0.1, and not 0.1000000000000000055.
+/// As a `numeric`, a float is the shortest decimal that names it: 0.1, and not 0.1000000000000000055.
 fn floats<F: Into<f64> + ToString + Copy>(
     values: impl Iterator<Item = Option<F>>,
     to: Type,
@@ -245,7 +244,13 @@ fn floats<F: Into<f64> + ToString + Copy>(
         let scale = u8::try_from(fraction.len()).ok().filter(|&scale| scale <= Type::MAX_PRECISION);
         Ok(Numeric::new(mantissa, scale.ok_or_else(|| inexact(value, to))?))
     };
+    let whole = |value: F| match value.into() {
+        wide if !wide.is_finite() || wide.abs() > u64::MAX as f64 => Err(out_of_range(value, to)),
+        wide if wide.fract() != 0.0 => Err(inexact(value, to)),
+        wide => Ok(Numeric::new(wide as i128, 0)),
+    };
     match to {
+        _ if to.is_integer() => exact(&mut values.map(|value| value.map(whole)), to, fault),
         Type::Float4 => build::<Float32Type, _>(values, fault, narrow),
         Type::Float8 => build::<Float64Type, _>(values, fault, |value| Ok(value.into())),
         _ => exact(&mut values.map(|value| value.map(decimal)), to, fault),
@@ -254,13 +259,17 @@ fn floats<F: Into<f64> + ToString + Copy>(
 
 fn strings<'a>(
     values: impl Iterator<Item = Option<&'a [u8]>>,
-    mut reader: ValueReader,
+    to: Type,
+    format: Format,
+    context: &Context,
     fault: &mut Fault,
 ) -> Result<ArrayRef> {
+    let mut reader = ValueReader::new(to, format, context)?;
     reader.finish_and_reserve(values.size_hint().0);
     for (row, value) in values.enumerate() {
-        if let Err(error) = reader.push(value) {
-            fault(row, error);
+        let fits = value.map_or(Ok(()), |text| spelt::check_nothing_is_cut(text, to));
+        if let Err(error) = fits.and_then(|()| reader.push(value)) {
+            fault(row, fault_of_row(error)?);
             reader.push(None)?;
         }
     }
@@ -277,7 +286,7 @@ fn spell(value: Numeric) -> String {
 }
 
 #[cold]
-fn inexact(value: impl ToString, ty: Type) -> SqlError {
+pub fn inexact(value: impl ToString, ty: Type) -> SqlError {
     let message = format!("value {} cannot be stored as type {ty} without rounding", value.to_string());
     SqlError::new(state_for(ty), message)
 }

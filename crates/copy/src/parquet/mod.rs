@@ -6,6 +6,7 @@
 mod convert;
 mod pages;
 mod spark;
+mod spelt;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use plan::logical::CopyIn;
 
 use self::pages::Pages;
 use crate::bucket::Access;
+use crate::partitions::PartitionCheck;
 use crate::piece::place;
 use crate::source::OpenFile;
 use crate::{LoadFolder, Rejection, first_null, null_in};
@@ -46,6 +48,7 @@ pub struct ParquetReader {
     /// Positions in `columns`, each with the error for a NULL there.
     not_null: Vec<(usize, SqlError)>,
     second_digits: Vec<Option<u8>>,
+    partitions: Option<PartitionCheck>,
     /// This reader's row groups that it has not begun, each with the numbers of its rows.
     groups: std::vec::IntoIter<(usize, Range<i64>)>,
     group: Option<(ParquetRecordBatchReader, Pages)>,
@@ -121,6 +124,7 @@ impl ParquetReader {
             .iter()
             .scan(1_i64, |next, group| Some(std::mem::replace(next, next.saturating_add(group.num_rows()))..*next));
         let groups = numbered.enumerate().skip(turn).step_by(load.readers.len()).collect::<Vec<_>>().into_iter();
+        let partitions = PartitionCheck::new(copy, context)?;
         let context = context.clone();
         let memory = memory.clone();
         Ok(Self {
@@ -134,6 +138,7 @@ impl ParquetReader {
             columns,
             not_null,
             second_digits: copy.second_digits.clone(),
+            partitions,
             groups,
             group: None,
             waiting: None,
@@ -162,7 +167,7 @@ impl ParquetReader {
         let mut arrays = Vec::new();
         let mut faults = BTreeMap::new();
         for ((name, ty, source), second_digits) in self.columns.iter().zip(&self.second_digits) {
-            let mut fault = |row, error| _ = faults.entry(row).or_insert((name.as_str(), error));
+            let mut fault = |row, error| _ = faults.entry(row).or_insert((Some(name.as_str()), error));
             let array = match source {
                 Source::Stored(position) => convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?,
                 Source::Path(value) => model::copying::take(value, &UInt32Array::from(vec![0; stored.num_rows()]))?,
@@ -173,13 +178,18 @@ impl ParquetReader {
             arrays.push(array);
         }
         let mut batch = Batch::new(arrays, stored.num_rows());
+        for stray in self.partitions.iter().flat_map(|check| check.strays(&batch)) {
+            let (row, error) = stray?;
+            faults.entry(row).or_insert((None, error));
+        }
         if !faults.is_empty() {
             batch = batch.filter(&(0..batch.rows()).map(|row| !faults.contains_key(&row)).collect::<BooleanArray>())?;
         }
         for (row, (column, error)) in faults {
             let line = self.rows.start + row as i64;
-            let error = error.context(format!("{}, row {line}, column {column}", self.place));
-            reject(Rejection { file: Some(&self.file.version.name), line, column: Some(column), raw: None, error })?;
+            let field = column.map(|column| format!(", column {column}")).unwrap_or_default();
+            let error = error.context(format!("{}, row {line}{field}", self.place));
+            reject(Rejection { file: Some(&self.file.version.name), line, column, raw: None, rows: 1, error })?;
         }
         self.rows.start += stored.num_rows() as i64;
         Ok(Some(batch))

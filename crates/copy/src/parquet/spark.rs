@@ -51,9 +51,11 @@ pub fn value_in_path(path: &str, column: &str, ty: Type, context: &Context) -> R
     let mut folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
     let found = folders.find(|(name, _)| unescape(name).eq_ignore_ascii_case(column.as_bytes()));
     let Some((_, value)) = found else { return Ok(None) };
-    let mut reader = ValueReader::new(ty, Format::Text, context)?;
-    reader.push((value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value)).as_deref())?;
-    Ok(Some(reader.finish()))
+    if value == NULL_IN_A_FOLDERS_NAME {
+        let mut reader = ValueReader::new(ty, Format::Text, context)?;
+        return reader.push(None).map(|()| Some(reader.finish()));
+    }
+    super::spelt::read_exactly(ValueReader::check_encoding(&unescape(value))?, ty, context).map(Some)
 }
 
 fn unescape(text: &str) -> Vec<u8> {

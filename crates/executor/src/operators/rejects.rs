@@ -49,10 +49,10 @@ impl Rejects {
         }))
     }
 
-    pub fn add(&mut self, Rejection { file, line, column, raw, error }: Rejection) -> Result<()> {
+    pub fn add(&mut self, Rejection { file, line, column, raw, rows, error }: Rejection) -> Result<()> {
         let message = &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES)];
-        self.total.fetch_add(1, Relaxed);
-        self.limit.check(self.meter.rejected.fetch_add(1, Relaxed) + 1, None).map_err(|reached| {
+        self.total.fetch_add(rows, Relaxed);
+        self.limit.check(self.meter.rejected.fetch_add(rows, Relaxed) + rows, None).map_err(|reached| {
             reached.detail(format!("Last error was: {message}")).context(error.context.clone().unwrap_or_default())
         })?;
         let Some(log) = &mut self.log else { return Ok(()) };

@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, UInt32Array};
 use arrow::datatypes::Int64Type;
-use expr::{Context, Format, ValueWriter};
+use expr::Context;
 use memory::Account;
 use model::batch::BATCH_ROWS;
 use model::catalog::PartitionIndex;
-use model::{Batch, ColumnNumber, Result, SqlError, SqlState, Type, Value};
+use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
 use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
@@ -118,7 +118,7 @@ impl TableWriter {
             values.extend(keys.columns().iter().map(|column| Value::from_array(column, row)));
             match self.index.find(&values) {
                 Some(partition) => partitions.push(partition as u32),
-                None => return Err(self.no_partition(&keys.slice(row, 1).flatten()?)?),
+                None => return Err(self.no_partition(&keys.slice(row, 1))?),
             }
         }
         Ok(partitions)
@@ -181,18 +181,8 @@ impl TableWriter {
 
     /// The error for the one row of `key`.
     fn no_partition(&self, key: &Batch) -> Result<SqlError> {
-        const LONGEST: usize = 200;
-        let mut values = Vec::new();
-        for (array, &position) in key.columns().iter().zip(&self.key) {
-            let mut text = Vec::new();
-            let has_value =
-                ValueWriter::new(array, self.columns[position].1, Format::Text, &self.context)?.write(0, &mut text);
-            text.truncate(LONGEST);
-            values.push(if has_value { String::from_utf8_lossy(&text).into_owned() } else { "null".to_owned() });
-        }
-        let message = format!("no partition of relation \"{}\" found for row", self.table.name);
-        Ok(SqlError::new(SqlState::CHECK_VIOLATION, message)
-            .detail(format!("Partition key of the failing row contains ({}).", values.join(", "))))
+        let types: Vec<_> = self.key.iter().map(|&position| self.columns[position].1).collect();
+        copy::no_partition(&self.table.name, key, &types, &self.context)
     }
 }
 

@@ -17,10 +17,10 @@ impl Session {
         self.script_has_several = false;
         self.adopt_assignments().await?;
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
-            self.commit().await
-        } else {
-            Ok(())
+            self.commit().await?;
         }
+        self.has_published &= self.transaction.is_some();
+        Ok(())
     }
 
     /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
@@ -35,6 +35,7 @@ impl Session {
             }
             _ => self.roll_back(),
         }
+        self.has_published &= self.transaction.is_some();
     }
 
     /// The COMMIT statement.
@@ -77,7 +78,9 @@ impl Session {
             _ => None,
         });
         let settings_before = transaction.settings_before.take();
-        let outcome = transaction.commit().await;
+        // A transaction that has only exported has made its commit already, and has only locks to free.
+        let is_committed = self.has_published && !transaction.has_written();
+        let outcome = transaction.commit().await.or_else(|error| if is_committed { Ok(()) } else { Err(error) });
         if let Some(exists) = temp_schema_exists {
             self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
         }

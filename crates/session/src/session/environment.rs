@@ -66,6 +66,10 @@ impl sql::Environment for Environment<'_> {
         self.session.settings.table_partitions()
     }
 
+    fn is_read_only(&self) -> bool {
+        self.session.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
+    }
+
     fn runs_calls(&self) -> bool {
         true
     }

@@ -219,6 +219,8 @@ impl Session {
     pub(super) fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
         if self.transaction.is_none() {
+            // A procedure's transactions are all one statement to its client.
+            self.has_published &= self.routines.is_running();
             let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);

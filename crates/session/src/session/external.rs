@@ -1,6 +1,9 @@
 //! What a session does for a statement that leaves out an external table's bad rows, or that exports.
 //!
 //! Invariant: files appear only once every row has been written, and the drafts are removed however the statement ends.
+//!
+//! Publishing the files is a commit of its own, and the statement's point of no return. It is the statement's last step,
+//! no cancel reaches it, and after it no error in that transaction tells the client that it is safe to try again.
 
 use std::sync::Arc;
 
@@ -57,22 +60,26 @@ impl Session {
         Ok(())
     }
 
-    /// Runs a statement in which every segment writes files of its own.
-    pub(super) async fn export_from_segments(&mut self, dispatch: Dispatch, export: Export) -> Result<Finished> {
-        let drafts = Drafts::begin(export, &dispatch.view).await?;
+    /// Runs a statement in which every segment writes files of its own. The caller publishes them.
+    pub(super) async fn export_from_segments(
+        &mut self,
+        dispatch: Dispatch,
+        export: Export,
+    ) -> Result<(Finished, Drafts)> {
+        let mut drafts = Drafts::begin(export, &dispatch.view).await?;
         let without_rows = drafts.exporter(&dispatch.context, &self.memory);
         let finished = self.run_query(dispatch, &Delivery::Keep).await?;
-        let mut names: Vec<_> = finished.reports.iter().flat_map(|(_, report)| report.exported.clone()).collect();
-        if names.is_empty() {
+        drafts.names = finished.reports.iter().flat_map(|(_, report)| report.exported.clone()).collect();
+        if drafts.names.is_empty() {
             // Whoever reads the folder learns the columns from it.
-            names = blocking(move || without_rows.lock().finish_with_a_file()).await?;
+            drafts.names = blocking(move || without_rows.lock().finish_with_a_file()).await?;
         }
-        drafts.publish(names).await.map(|()| finished)
+        Ok((finished, drafts))
     }
 
     /// Writes a query's rows to one file, in their order. Returns how many they were.
     pub(super) async fn export_to_file(&mut self, query: Query, export: Export, view: ReadView) -> Result<u64> {
-        let drafts = Drafts::begin(export, &view).await?;
+        let mut drafts = Drafts::begin(export, &view).await?;
         let exporter = drafts.exporter(&self.context_at(&view), &self.memory);
         let mut rows = self.start_query(query, view).await?;
         let mut count = 0;
@@ -81,15 +88,48 @@ impl Session {
             let exporter = exporter.clone();
             blocking(move || exporter.lock().write(&batch)).await?;
         }
-        let names = blocking(move || exporter.lock().finish_with_a_file()).await?;
-        drafts.publish(names).await.map(|()| count)
+        drafts.names = blocking(move || exporter.lock().finish_with_a_file()).await?;
+        self.publish(drafts).await.map(|()| count)
+    }
+
+    pub(super) async fn publish(&mut self, drafts: Drafts) -> Result<()> {
+        self.guard.check()?;
+        self.guard.defer_interruptions(true);
+        let outcome = drafts.publish().await;
+        // A routine has more to do, and must be stoppable. A client's statement has only its result left to send.
+        self.guard.defer_interruptions(!self.routines.is_running());
+        outcome?;
+        self.has_published = true;
+        self.guard.check().map_err(failed_after_export)
+    }
+
+    /// The error as the client must hear it. To run the transaction again would double the files that it has published.
+    pub fn account_for_exports(&self, error: SqlError) -> SqlError {
+        let says_rolled_back = error.state.as_str().starts_with("40")
+            || matches!(error.state, SqlState::CANNOT_CONNECT_NOW | SqlState::DISK_FULL);
+        match error {
+            _ if !self.has_published => error,
+            _ if says_rolled_back => failed_after_export(error),
+            _ if error.hint.is_none() => error.hint(FILES_STAY),
+            _ => error,
+        }
     }
 }
 
+const FILES_STAY: &str = "The files that this transaction has exported stay in place. Do not export them again.";
+
+fn failed_after_export(error: SqlError) -> SqlError {
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the transaction failed after it had exported files")
+        .detail(format!("It failed with: {error}."))
+        .hint(FILES_STAY)
+}
+
 /// An export's folder of drafts, which is removed when this is dropped.
-struct Drafts {
+pub(super) struct Drafts {
     export: Export,
     folder: LoadFolder,
+    /// Those that are complete, and are to be published.
+    names: Vec<String>,
     is_removed: bool,
 }
 
@@ -107,17 +147,19 @@ impl Drafts {
         }
         // Every host sees the same there.
         let folder = LoadFolder { host: HostId(0), path: config.load_folder.clone() };
-        blocking(move || copy::begin_export(&export, &folder).map(|()| Self { export, folder, is_removed: false }))
-            .await
+        blocking(move || {
+            copy::begin_export(&export, &folder).map(|()| Self { export, folder, names: Vec::new(), is_removed: false })
+        })
+        .await
     }
 
     fn exporter(&self, context: &expr::Context, memory: &memory::Account) -> Arc<Mutex<Exporter>> {
         Arc::new(Mutex::new(Exporter::new(&self.export, &self.folder, "coordinator".to_owned(), context, memory)))
     }
 
-    async fn publish(mut self, names: Vec<String>) -> Result<()> {
+    async fn publish(mut self) -> Result<()> {
         blocking(move || {
-            copy::publish_export(&self.export, &self.folder, &names)?;
+            copy::publish_export(&self.export, &self.folder, &self.names)?;
             self.is_removed = copy::remove_drafts(&self.export, &self.folder).is_ok();
             drop(self);
             Ok(())

@@ -7,27 +7,32 @@
 //! looking. So however often the load is run, and even twice at once, each file is loaded exactly once.
 
 use std::collections::HashMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
+use model::catalog::{Catalog, Privileges, QualifiedName, Relation};
 use model::config::ClusterConfig;
 use model::{Result, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
 
 use super::Session;
+use super::environment::Environment;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
+use crate::provisions::Provisions;
 
 const COLUMNS: &str = "host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz";
+/// In nanoseconds.
+const SECOND: i128 = 1_000_000_000;
 
 /// A row of the log, apart from its time.
-#[derive(PartialEq)]
 struct Entry {
-    /// The host, which is empty for a shared folder, and the file's name.
+    /// The host, which is empty for a shared folder, and the file's name with its links followed.
     key: (String, String),
     table: String,
     bytes: i128,
+    /// A bucket gives whole seconds, so an object has a digest of its ETag in place of the fraction.
     modified_ns: i128,
 }
 
@@ -47,8 +52,7 @@ impl Session {
             let message = "COPY with FILE_LOG cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        let log = log.split('.').map(|part| format!("\"{}\"", part.replace('"', "\"\""))).join(".");
-        let rounds = self.guard().run(self.plan_rounds(copy, &log, client)).await?;
+        let (rounds, log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
         self.commit().await?;
         let mut rows = 0;
         let mut skipped = 0;
@@ -66,21 +70,93 @@ impl Session {
         Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
     }
 
-    /// Lists the files, and creates the log if there is none.
+    /// Lists the files, and finds the log or creates it. Returns the rounds, and the log's whole name as SQL.
     async fn plan_rounds(
         &mut self,
         copy: &Parsed,
         log: &str,
         client: &mut impl CopySource,
-    ) -> Result<Vec<Vec<LoadFile>>> {
+    ) -> Result<(Vec<Vec<LoadFile>>, String)> {
         let (write, view) = self.resolve_load(copy).await?;
+        let catalog = view.catalog.clone();
+        let search_path = self.search_path_at(&view);
         let round_bytes = self.settings.load_round_bytes() * u64::from(write.table.segments) * FILE_ROUND_FACTOR;
         let rounds = self.dispatch(write.query, view).rounds_of_files(round_bytes).await?;
-        let notices = self.notices.len();
-        self.run_sql(&format!("CREATE TABLE IF NOT EXISTS {log} ({COLUMNS}) DISTRIBUTED BY (filename)"), client)
-            .await?;
-        self.notices.truncate(notices);
-        Ok(rounds)
+        let (log, exists) = if log.contains('.') {
+            (log.split('.').map(expr::quote_identifier).join("."), false)
+        } else {
+            let found = self.find_file_log(log, &write.table.name, &catalog, &search_path, client).await?;
+            let new = || self.place_file_log(log, &write.table.name, &catalog, &search_path);
+            (found.as_ref().map_or_else(new, quoted), found.is_some())
+        };
+        if !exists {
+            let notices = self.notices.len();
+            self.run_sql(&format!("CREATE TABLE IF NOT EXISTS {log} ({COLUMNS}) DISTRIBUTED BY (filename)"), client)
+                .await?;
+            self.notices.truncate(notices);
+        }
+        Ok((rounds, log))
+    }
+
+    /// The log that a name without a schema means. The search path may differ from one run to the next, so a log of that
+    /// name which already has this table's files comes first, wherever it lies.
+    async fn find_file_log(
+        &mut self,
+        name: &str,
+        table: &QualifiedName,
+        catalog: &Catalog,
+        search_path: &[String],
+        client: &mut impl CopySource,
+    ) -> Result<Option<QualifiedName>> {
+        let named_in = |schema: &String| catalog.find(&QualifiedName { schema: schema.clone(), name: name.to_owned() });
+        let visible = std::iter::once(&self.temp_schema).chain(search_path).find_map(named_in);
+        let usual: Vec<_> = search_path.iter().chain([&table.schema]).filter_map(named_in).collect();
+        let is_elsewhere = |log: &&Relation| log.name().name == name && !log.name().schema.starts_with("pg_");
+        let all = visible.into_iter().chain(usual.iter().copied()).chain(catalog.relations().filter(is_elsewhere));
+        let mut logs: Vec<_> = all.unique_by(|log| log.id()).collect();
+        logs.retain(|log| match visible {
+            Some(visible) if visible.id() == log.id() => self.may_read_file_log(log, catalog),
+            _ => self.may_trust_file_log(log, table, catalog),
+        });
+        for log in logs {
+            let relname = literal(&format!("{}.{}", table.schema, table.name));
+            let query = format!("SELECT 1 FROM {} WHERE relname = {relname} LIMIT 1", quoted(log.name()));
+            let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else { continue };
+            if rows.next(1).await?.is_none() {
+                continue;
+            }
+            // The visible log may have been emptied on purpose, and the other be only a copy of it.
+            if visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id()) {
+                let message = format!("this table's files are in another log of that name, {}", quoted(log.name()));
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .hint("Name the log with its schema."));
+            }
+            return Ok(Some(log.name().clone()));
+        }
+        Ok(visible.map(|log| log.name().clone()))
+    }
+
+    fn may_read_file_log(&self, log: &Relation, catalog: &Catalog) -> bool {
+        let Relation::Table(table) = log else { return false };
+        let has_column = |name: &str| table.columns.iter().any(|column| column.name == name);
+        let may = |object, wanted| catalog.privileges(self.current_role(), object).contains(wanted);
+        let may_look = catalog.schema_id(&table.name.schema).is_none_or(|schema| may(schema, Privileges::USAGE));
+        has_column("relname") && has_column("modified_ns") && may_look && may(table.id, Privileges::SELECT)
+    }
+
+    /// A log that the search path does not lead to could have been planted, so its owner must be able to load the table.
+    fn may_trust_file_log(&self, log: &Relation, table: &QualifiedName, catalog: &Catalog) -> bool {
+        let owner = catalog.access(log.id()).map(|access| access.owner);
+        let may_load =
+            |(owner, table): (_, &Relation)| catalog.privileges(owner, table.id()).contains(Privileges::INSERT);
+        self.may_read_file_log(log, catalog) && owner.zip(catalog.find(table)).is_some_and(may_load)
+    }
+
+    /// A new log goes beside its table if it can, where every loader of the table finds it.
+    fn place_file_log(&self, name: &str, table: &QualifiedName, catalog: &Catalog, search_path: &[String]) -> String {
+        let may_create = |schema| catalog.privileges(self.current_role(), schema).contains(Privileges::CREATE);
+        let is_beside = search_path.contains(&table.schema) && catalog.schema_id(&table.schema).is_some_and(may_create);
+        if is_beside { quoted(&table.sibling(name)) } else { expr::quote_identifier(name) }
     }
 
     /// Returns how many of the files it loaded, and how many rows.
@@ -103,7 +179,9 @@ impl Session {
         let mut unloaded = Vec::new();
         for file in files {
             let entry = Entry::of(&file, &table, &config);
-            match logged.get(&entry.key) {
+            // An older log has a file under the name by which it was reached.
+            let as_reached = (entry.key.0.clone(), file.version.name.clone());
+            match logged.get(&entry.key).or(logged.get(&as_reached)) {
                 Some(earlier) => earlier.check_is(&entry, log)?,
                 None => {
                     values.push(entry.as_values());
@@ -126,7 +204,8 @@ impl Session {
         files: &[LoadFile],
         client: &mut impl CopySource,
     ) -> Result<HashMap<(String, String), Entry>> {
-        let names = files.iter().map(|file| literal(&file.version.name)).join(", ");
+        let names = files.iter().flat_map(|file| file.real_name.iter().chain([&file.version.name]));
+        let names = names.map(|name| literal(name)).join(", ");
         let query =
             format!("SELECT host, filename, relname, bytes, modified_ns FROM {log} WHERE filename IN ({names})");
         let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else {
@@ -157,6 +236,13 @@ impl Session {
         Ok(entries)
     }
 
+    fn search_path_at(&self, view: &dispatch::ReadView) -> Vec<String> {
+        let provisions = Provisions::default();
+        let environment =
+            Environment { session: self, supply: provisions.supply(None), view, context: self.context.clone() };
+        sql::Environment::search_path(&environment)
+    }
+
     async fn resolve_load(&mut self, copy: &Parsed) -> Result<(Write, dispatch::ReadView)> {
         match self.resolve(copy, &[]).await? {
             (Statement::Write(write), Some(view)) => Ok((write, view)),
@@ -169,7 +255,7 @@ impl Session {
     }
 
     /// Runs one statement in the open transaction, with the user's own rights.
-    async fn run_sql(&mut self, sql: &str, client: &mut impl CopySource) -> Result<Outcome> {
+    pub(super) async fn run_sql(&mut self, sql: &str, client: &mut impl CopySource) -> Result<Outcome> {
         let script = self.parse_own(sql).await?;
         Box::pin(self.execute_unguarded(&script.statements[0], &[], client)).await
     }
@@ -179,8 +265,10 @@ impl Entry {
     fn of(file: &LoadFile, table: &str, config: &ClusterConfig) -> Entry {
         let host = file.host.map_or(String::new(), |host| config.host(host).name.clone());
         let modified = file.version.modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let digest = |tag: &String| 1 + model::xxh3::hash(tag.trim_matches('"').as_bytes(), 0) % (SECOND as u64 - 1);
+        let modified = modified + Duration::from_nanos(file.version.tag.as_ref().map_or(0, digest));
         Entry {
-            key: (host, file.version.name.clone()),
+            key: (host, file.real_name.as_ref().unwrap_or(&file.version.name).clone()),
             table: table.to_owned(),
             bytes: file.version.bytes.into(),
             modified_ns: modified.as_nanos().min(i64::MAX as u128) as i128,
@@ -194,7 +282,11 @@ impl Entry {
 
     /// Unless the logged load is this very one, either to load the file or to skip it could be wrong.
     fn check_is(&self, listed: &Entry, log: &str) -> Result<()> {
-        if self == listed {
+        // An older log has no digests, and nor has a listing from a store that gives no ETags.
+        let times = [self.modified_ns, listed.modified_ns];
+        let lacks_digest = plan::bucket_and_key(&self.key.1).is_some() && times.iter().any(|time| time % SECOND == 0);
+        let [then, now] = times.map(|time| if lacks_digest { time / SECOND } else { time });
+        if self.table == listed.table && self.bytes == listed.bytes && then == now {
             return Ok(());
         }
         let name = &self.key.1;
@@ -208,6 +300,10 @@ impl Entry {
     }
 }
 
-fn literal(text: &str) -> String {
+pub(super) fn quoted(name: &QualifiedName) -> String {
+    format!("{}.{}", expr::quote_identifier(&name.schema), expr::quote_identifier(&name.name))
+}
+
+pub(super) fn literal(text: &str) -> String {
     format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }

@@ -14,6 +14,7 @@
 mod advisory_calls;
 mod commit;
 mod environment;
+mod error_logs;
 mod execute;
 mod explain;
 mod external;
@@ -74,6 +75,8 @@ pub struct Session {
     notices: Vec<SqlError>,
     routines: Routines,
     drawn: Arc<parking_lot::Mutex<DrawnValues>>,
+    /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
+    has_published: bool,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -147,6 +150,7 @@ impl Session {
             cursors: HashMap::new(),
             notices: Vec::new(),
             drawn: Arc::default(),
+            has_published: false,
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,

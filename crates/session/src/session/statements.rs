@@ -151,7 +151,9 @@ impl Session {
             Statement::Define { tag, changes } => {
                 self.check_routine_bodies(&changes)?;
                 self.confirm_keys_before(&changes).await?;
+                let renamed = super::error_logs::renamed_tables(&changes);
                 self.change_catalog(&view, changes)?;
+                Box::pin(self.move_rejected_rows(renamed, client)).await?;
                 done(tag)
             }
             Statement::Reshape(mut reshape) => {
@@ -213,9 +215,12 @@ impl Session {
         // The rows must outlast a primary while their keys are checked.
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
         let fields = fields(&dispatch.query);
-        let mut finished = match dispatch.query.root.export().cloned() {
-            Some(export) => Box::pin(self.export_from_segments(dispatch, export)).await?,
-            None => self.run_query(dispatch, &Delivery::Keep).await?,
+        let (mut finished, drafts) = match dispatch.query.root.export().cloned() {
+            Some(export) => {
+                let (finished, drafts) = Box::pin(self.export_from_segments(dispatch, export)).await?;
+                (finished, Some(drafts))
+            }
+            None => (self.run_query(dispatch, &Delivery::Keep).await?, None),
         };
         let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
         let (outcome, count) = if returning {
@@ -236,6 +241,9 @@ impl Session {
                 finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
             }
         }
+        if let Some(drafts) = drafts {
+            Box::pin(self.publish(drafts)).await?;
+        }
         Ok((outcome, finished))
     }
 
@@ -252,12 +260,20 @@ impl Session {
         };
         self.change_catalog(&view, changes)?;
         let mut dispatch = self.dispatch(query, view);
+        let gathered_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         let mut round_bytes = u64::MAX;
         if self.settings.mirrors_statements() {
             dispatch.view.is_mirrored = true;
-            round_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
+            round_bytes = gathered_bytes;
         }
-        let load = Load { dispatch: &dispatch, copy: &copy, session: self.handle(), round_bytes, partitions: 0.into() };
+        let load = Load {
+            dispatch: &dispatch,
+            copy: &copy,
+            session: self.handle(),
+            round_bytes,
+            gathered_bytes,
+            partitions: 0.into(),
+        };
         let written = if copy.origin == CopyOrigin::Client {
             self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
             load.read_client(client).await?

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, Privileges, Table};
+use model::catalog::{Distribution, Privileges, QualifiedName, Table};
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::RejectLog;
 
@@ -16,7 +16,16 @@ use crate::syntax::TableElement;
 impl Binder<'_> {
     pub fn reject_log(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<RejectLog> {
         let log = self.log_table(loaded, named)?;
+        if self.is_read_only_for(&log.name) && !self.is_describing() {
+            let message = "cannot execute COPY in a read-only transaction";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
         self.as_reject_log(&log)
+    }
+
+    /// Whether the transaction may not write to this log. One that is READ ONLY may still write to a temporary table.
+    pub fn is_read_only_for(&self, log: &QualifiedName) -> bool {
+        self.environment.is_read_only() && log.schema != self.environment.temp_schema()
     }
 
     pub fn usual_log_name(loaded: &Table) -> Vec<String> {
@@ -49,7 +58,10 @@ impl Binder<'_> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
         let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
-        let storage = log.partitioning.only_storage();
+        // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.
+        let is_plain =
+            !log.partitioning.is_declared() && self.catalog.partition(log.id).is_none() && log.materialized.is_none();
+        let storage = log.partitioning.only_storage().filter(|_| is_plain);
         let Some(storage) = storage.filter(|_| has_the_columns && !is_constrained && is_everywhere) else {
             let message = format!("table \"{}\" is not a log of rejected rows", log.name.name);
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)

@@ -88,7 +88,7 @@ impl Binder<'_> {
         elements: &[TableElement],
     ) -> Result<Option<Distribution>> {
         let Some(TableElement::Like(table, _)) = elements.first() else { return Ok(None) };
-        Ok(self.partitioned_root(self.table(table)?.id).map(|root| root.distribution.clone()))
+        Ok(self.partitioned_root(self.any_table(table)?.id).map(|root| root.distribution.clone()))
     }
 }
 

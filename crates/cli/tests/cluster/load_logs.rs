@@ -1,0 +1,98 @@
+//! A load's logs, of its files and of its rejected rows, are found again whatever becomes of the names around them.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::loading::{cluster_with_folder, write};
+
+#[tokio::test]
+async fn a_file_log_knows_a_file_however_it_is_reached() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let load = async |path: &str| {
+        session.execute(&format!("COPY t FROM '{path}' (FORMAT csv, FILE_LOG loaded)"), &[]).await.unwrap()
+    };
+    write(&folder, "march/a.csv", "1,a\n");
+    write(&folder, "april/a.csv", "2,bb\n");
+    symlink("march", folder.join("latest")).unwrap();
+    assert_eq!([load("latest").await, load("march").await, load("latest").await], [1, 0, 0]);
+
+    // An older log has the name of the link.
+    session.run("UPDATE loaded SET filename = 'latest/a.csv'").await;
+    assert_eq!(load("latest").await, 0);
+    session.run("UPDATE loaded SET filename = 'march/a.csv'").await;
+
+    fs::remove_file(folder.join("latest")).unwrap();
+    symlink("april", folder.join("latest")).unwrap();
+    assert_eq!([load("april").await, load("latest").await], [1, 0]);
+
+    fs::hard_link(folder.join("march/a.csv"), folder.join("twin.csv")).unwrap();
+    session.run("CREATE EXTERNAL TABLE e (LIKE t) LOCATION ('march', 'twin.csv') FORMAT 'csv'").await;
+    assert!(session.error("TABLE e").await.starts_with("55000"));
+}
+
+#[tokio::test]
+async fn a_file_log_is_found_whatever_the_search_path() {
+    const LOAD: &str = "COPY public.t FROM 'a.csv' (FORMAT csv, FILE_LOG loaded)";
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let load = async |path: &str| {
+        session.run(&format!("SET search_path = {path}")).await;
+        session.execute(LOAD, &[]).await.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    write(&folder, "a.csv", "1,a\n");
+    session.run("CREATE SCHEMA ann; CREATE SCHEMA bob").await;
+    assert_eq!([load("ann, public").await, load("bob, public").await, load("bob").await], [Ok(1), Ok(0), Ok(0)]);
+    session.run("CREATE TABLE bob.loaded (LIKE public.loaded)").await;
+    assert_eq!([load("bob, public").await, load("bob").await], [Ok(0), Ok(0)]);
+
+    session.run("ALTER TABLE public.loaded SET SCHEMA ann").await;
+    assert_eq!([load("public").await, load("bob").await], [Ok(0), Err("55000".to_owned())]);
+    session.run("TRUNCATE ann.loaded").await;
+    assert_eq!(load("ann").await, Ok(1));
+}
+
+#[tokio::test]
+async fn rejected_rows_follow_their_table() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a\nbad\n");
+    let load = async |table: &str| {
+        session.run(&format!("COPY {table} FROM 'a.csv' CSV LOG ERRORS SEGMENT REJECT LIMIT 9")).await;
+    };
+    let rejected =
+        async |table: &str| session.value(&format!("SELECT count(*) FROM gp_read_error_log('{table}')")).await;
+    load("t").await;
+    session.run("CREATE SCHEMA s; ALTER TABLE t RENAME TO \"T 2\"; ALTER TABLE \"T 2\" SET SCHEMA s").await;
+    load("s.\"T 2\"").await;
+    assert_eq!(rejected("s.\"T 2\"").await, "2");
+    session.run("BEGIN; ALTER TABLE s.\"T 2\" RENAME TO u; ROLLBACK").await;
+    assert_eq!(rejected("s.\"T 2\"").await, "2");
+
+    // The name's last table has left its log behind.
+    session.run("CREATE TABLE s.u (id int, note text)").await;
+    load("s.u").await;
+    session.run("DELETE FROM s.u_errors; DROP TABLE s.u; ALTER TABLE s.\"T 2\" RENAME TO u").await;
+    assert_eq!(rejected("s.u").await, "2");
+
+    let create = "CREATE EXTERNAL TABLE e (id int, note text) LOCATION ('a.csv') FORMAT 'csv'
+                  LOG ERRORS SEGMENT REJECT LIMIT 9";
+    session.run(&format!("{create}; TABLE e; ALTER EXTERNAL TABLE e RENAME TO f; {create}")).await;
+    assert_eq!([rejected("e").await, rejected("f").await], ["0", "1"]);
+    session.run("DO $$ BEGIN PERFORM gp_truncate_error_log('f'); END $$").await;
+    assert_eq!(rejected("f").await, "0");
+}
+
+#[tokio::test]
+async fn a_log_is_a_plain_table_that_the_transaction_may_write() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a\nbad\n");
+    let load = |log: &str| format!("COPY own FROM 'a.csv' CSV LOG ERRORS INTO {log} SEGMENT REJECT LIMIT 9");
+    let setup = "
+        CREATE TABLE monthly (LIKE log) DISTRIBUTED RANDOMLY PARTITION BY RANGE (cmdtime);
+        CREATE TABLE past PARTITION OF monthly FOR VALUES FROM ('2020-01-01') TO ('2021-01-01');
+        CREATE MATERIALIZED VIEW kept AS TABLE log DISTRIBUTED RANDOMLY";
+    session.run(&format!("CREATE TEMP TABLE own (LIKE t); {}; {setup}", load("log"))).await;
+    for log in ["monthly", "past", "kept"] {
+        assert!(session.error(&load(log)).await.starts_with("42809"), "{log}");
+    }
+    session.run("BEGIN READ ONLY").await;
+    assert!(session.error(&load("log")).await.starts_with("25006"));
+}

@@ -1,0 +1,3 @@
+# The documented systemd unit could not export
+
+Found by reading, and not run: `DynamicUser=yes` implies `ProtectSystem=strict`, under which the load folder is read-only. The unit in deploy.md now has the two lines that an operator who exports must fill in.
