@@ -13,7 +13,7 @@ fn copy_of(columns: &[(&str, Type)], options: &CopyOptions) -> CopyIn {
     let columns = (0..).zip(columns).map(|(id, &(name, ty))| (Column { id: ColumnId(id), ty }, name.to_owned()));
     CopyIn {
         table_name: "t".to_owned(),
-        second_digits: vec![None; columns.len()],
+        second_digits: vec![None; columns.clone().count()],
         columns: columns.collect(),
         not_null: Vec::new(),
         options: options.clone(),

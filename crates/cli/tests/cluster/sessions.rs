@@ -317,7 +317,7 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
     let start_endless_load = async |host: &str| {
         let session = cluster.connect_at(host).await;
         let load = "COPY (SELECT n FROM one, pg_sleep(600)) TO 'never'";
-        tokio::spawn(async move { session.try_rows(load).await })
+        tokio::spawn(async move { session.try_rows(load).await });
     };
     let start_load = async |host: &str| {
         let session = cluster.connect_at(host).await;
@@ -329,13 +329,12 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
         let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'COPY%' AND state = '{state}'");
         observer.value(&sql).await.parse().unwrap()
     };
-    let mut loads = Vec::new();
+    let mut loads = 0;
     while count("queued").await == 0 {
-        loads.push(start_endless_load(&doomed).await);
-        eventually("it is listed", async || {
-            (count("queued").await + count("running").await == loads.len()).then_some(())
-        })
-        .await;
+        start_endless_load(&doomed).await;
+        loads += 1;
+        eventually("it is listed", async || (count("queued").await + count("running").await == loads).then_some(()))
+            .await;
         sleep(Duration::from_millis(100)).await;
     }
     let (_session, mut last) = start_load(&other).await;
