@@ -7,3 +7,4 @@ The parser and the Parquet reader now look too, if the whole key is read and is 
 Test: `a_row_without_a_partition_is_named_by_its_line_and_may_be_rejected`.
 Cost, not measured: a load of a partitioned table finds each row's partition twice, and its plan lists the partitions twice.
 Format: `CopyIn` gains the advisory field `partitions`. Without it, as at cluster version 1, the insert fails the load as before.
+What failed: held inline, that field enlarged every plan node, and a planner test overflowed its stack. It is boxed.

@@ -97,7 +97,7 @@ model::formats! {
         4 => options: CopyOptions,
         5 => origin: CopyOrigin,
         6 => rejects: Option<RejectPolicy>,
-        #[advisory(V2)] 7 => partitions: Option<LoadedPartitions>,
+        #[advisory(V2)] 7 => partitions: Option<Box<LoadedPartitions>>,
     }
 
     struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }

@@ -192,7 +192,7 @@ pub struct CopyIn {
     pub origin: CopyOrigin,
     pub rejects: Option<RejectPolicy>,
     /// Set if each row's partition can be found as it is read. The insert finds it too, but no longer knows its line.
-    pub partitions: Option<LoadedPartitions>,
+    pub partitions: Option<Box<LoadedPartitions>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

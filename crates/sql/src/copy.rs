@@ -91,14 +91,14 @@ impl Binder<'_> {
 }
 
 /// `None` unless the whole of a partition key is read, and is stored as it is read.
-fn loaded_partitions(table: &Table, loaded: &[usize]) -> Option<LoadedPartitions> {
+fn loaded_partitions(table: &Table, loaded: &[usize]) -> Option<Box<LoadedPartitions>> {
     let partitioning = Some(&table.partitioning).filter(|it| it.is_declared())?;
     let position = |key: &_| {
         let mut columns = loaded.iter().map(|&position| &table.columns[position]);
         columns.position(|column| column.number == *key && column.second_digits.is_none())
     };
     let key = partitioning.key_columns().iter().map(position).collect::<Option<Vec<_>>>()?;
-    (!key.is_empty()).then(|| LoadedPartitions { partitioning: partitioning.clone(), key })
+    (!key.is_empty()).then(|| Box::new(LoadedPartitions { partitioning: partitioning.clone(), key }))
 }
 
 fn origin(copy: &Copy) -> Result<CopyOrigin> {
