@@ -74,10 +74,6 @@ impl Leader {
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
     }
 
-    pub fn open_transactions(&self) -> OpenTransactions {
-        self.open.note(self.term())
-    }
-
     /// Whether another transaction is waiting for a lock that this one holds.
     pub fn blocks_others(&self, txn: TxnId) -> bool {
         self.locks.blocks_others(txn)

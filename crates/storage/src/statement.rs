@@ -103,15 +103,17 @@ impl Statement {
         let txn = self.own()?.txn;
         let lookup = |file| self.store.entry(storage, file);
         let mut superseded = Superseded::new(&lookup);
-        let narrow = |(id, file): (&FileId, &VisibleFile)| {
-            let rows = Some(superseded.rows_of(*id, file.summary.rows)).filter(|rows| !rows.is_empty())?;
-            Some(file.deleted.load().map(|deleted| {
-                let hidden =
-                    (all_rows(file.summary.rows) - rows) | deleted.map(Arc::unwrap_or_clone).unwrap_or_default();
-                VisibleFile { deleted: Deleted { settled: None, recent: Some(Arc::new(hidden)) }, ..file.clone() }
-            }))
-        };
-        ids.iter().zip(files.iter()).filter(|(id, _)| id.txn != txn).filter_map(narrow).collect()
+        let mut narrowed = Vec::new();
+        for (id, file) in ids.iter().zip(files.iter()).filter(|(id, _)| id.txn != txn) {
+            let rows = superseded.rows_of(*id, file.summary.rows)?;
+            if rows.is_empty() {
+                continue;
+            }
+            let hidden = (all_rows(file.summary.rows) - rows) | &*file.deleted.load()?.unwrap_or_default();
+            let deleted = Deleted { settled: None, recent: vec![RowSet::placed(hidden, self.store.pages())] };
+            narrowed.push(VisibleFile { deleted, ..file.clone() });
+        }
+        Ok(narrowed.into())
     }
 
     /// The rows that this statement has deleted so far, by their file's position in [`Statement::files`].

@@ -5,7 +5,8 @@
 
 use std::collections::HashMap;
 
-use roaring::{MultiOps, RoaringBitmap, RoaringTreemap};
+use model::Result;
+use roaring::{RoaringBitmap, RoaringTreemap};
 
 use crate::FileId;
 use crate::conflicts::{Lookup, Move};
@@ -31,29 +32,32 @@ impl<'a> Superseded<'a> {
     }
 
     /// Of a committed file with so many rows. Settled deletes are left out, since every snapshot sees them.
-    pub fn rows_of(&mut self, file: FileId, count: u32) -> RoaringBitmap {
+    /// May read the disk.
+    pub fn rows_of(&mut self, file: FileId, count: u32) -> Result<RoaringBitmap> {
         // There may be a patch for each commit since the snapshot, which is too many to recur through.
         let mut rows = RoaringBitmap::new();
         let mut entry = (self.lookup)(file);
         while let Some(successor) = entry.as_mut().and_then(|entry| entry.successor.take()) {
-            rows |= &*successor.changed;
+            rows |= &*successor.changed.load()?;
             entry = (self.lookup)(successor.file);
         }
-        let Some(entry) = entry else { return all_rows(count) };
-        rows |= entry.deletes.iter().map(|(_, deleted)| &**deleted).union();
-        if let Some(moved) = &entry.moved {
-            rows |= self.moved_rows(moved, count);
+        let Some(entry) = entry else { return Ok(all_rows(count)) };
+        for (_, deleted) in entry.deletes.iter() {
+            rows |= &*deleted.load()?;
         }
-        rows
+        if let Some(moved) = &entry.moved {
+            rows |= self.moved_rows(moved, count)?;
+        }
+        Ok(rows)
     }
 
-    fn moved_rows(&mut self, moved: &Move, count: u32) -> RoaringBitmap {
+    fn moved_rows(&mut self, moved: &Move, count: u32) -> Result<RoaringBitmap> {
         let mut positions = RoaringTreemap::new();
         let mut start = 0;
         for &(output, rows) in moved.outputs.iter() {
             if !self.known.contains_key(&output) {
                 self.depth += 1;
-                let found = if self.depth > MOST_MOVES { all_rows(rows) } else { self.rows_of(output, rows) };
+                let found = if self.depth > MOST_MOVES { all_rows(rows) } else { self.rows_of(output, rows)? };
                 self.depth -= 1;
                 self.known.insert(output, found);
             }
@@ -61,15 +65,15 @@ impl<'a> Superseded<'a> {
             start += u64::from(rows);
         }
         if positions.is_empty() {
-            return RoaringBitmap::new();
+            return Ok(RoaringBitmap::new());
         }
         let mut copied = all_rows(count);
         if let Some(left_behind) = &moved.left_behind {
-            copied -= &**left_behind;
+            copied -= &*left_behind.load()?;
         }
         if moved.permutation.is_some() {
-            return copied;
+            return Ok(copied);
         }
-        copied.iter().zip(moved.start..).filter(|(_, rank)| positions.contains(*rank)).map(|(row, _)| row).collect()
+        Ok(copied.iter().zip(moved.start..).filter(|(_, rank)| positions.contains(*rank)).map(|(row, _)| row).collect())
     }
 }
