@@ -226,7 +226,13 @@ impl Session {
                 let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
-                view = Box::pin(self.view_after_call(&bound.statement, bound.has_volatile_reads, view)).await?;
+                view = Box::pin(self.view_after_call(
+                    &bound.statement,
+                    bound.has_volatile_reads,
+                    &bound.called_names,
+                    view,
+                ))
+                .await?;
                 // An inlined volatile function must read what the call has locked as it is now.
                 if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
                     view = self.view_for(parsed).await?;
