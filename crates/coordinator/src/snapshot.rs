@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::catalog::Catalog;
+use model::catalog::{Catalog, Drift};
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use parking_lot::Mutex;
@@ -147,6 +147,11 @@ impl Snapshot {
 
     pub fn catalog(&self) -> &Catalog {
         self.0.applied.state.catalog()
+    }
+
+    pub fn drift_until(&self, later: &Snapshot) -> Drift {
+        let dropped = later.0.applied.dropped_access.clone();
+        Drift { then: self.catalog().clone(), now: later.catalog().clone(), dropped }
     }
 
     /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.

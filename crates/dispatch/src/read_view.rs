@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange};
+use model::catalog::{Catalog, CatalogChange, Drift};
 use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
 
@@ -49,6 +49,8 @@ pub struct ReadView {
     /// Whether the snapshot was taken for this statement.
     pub is_fresh: bool,
     pub catalog: Catalog,
+    /// Set if `catalog` has the rights of a later commit than its definitions.
+    pub drift: Option<Arc<Drift>>,
     pub work: Arc<Work>,
     /// `None` until the transaction takes a lock or writes.
     pub txn: Option<TxnId>,

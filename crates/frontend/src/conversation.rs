@@ -17,7 +17,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use session::{ENTRY_BYTES, Fields, Outcome, Prepared, Rows, Session, Status, Tag};
+use session::{ENTRY_BYTES, Outcome, PortalStart, Prepared, Rows, Session, Status, Tag};
 
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
@@ -43,8 +43,7 @@ struct Portal {
     parameters: Vec<(Value, Type)>,
     formats: Vec<Format>,
     progress: Progress,
-    /// A portal ends with the transaction in which it was bound.
-    transactions_ended: u64,
+    start: PortalStart,
     _memory: memory::Reservation,
 }
 
@@ -107,8 +106,8 @@ impl Conversation {
                     self.wire.outgoing.flush().await?;
                 }
             }
-            let transactions_ended = self.session.transactions_ended();
-            self.portals.retain(|_, portal| portal.transactions_ended == transactions_ended);
+            let is_open = self.session.open_portals();
+            self.portals.retain(|_, portal| is_open(&portal.start));
             if ends_exchange {
                 self.is_skipping_to_sync = false;
                 self.ready().await?;
@@ -141,13 +140,14 @@ impl Conversation {
                 self.session.prepare(&parse.name.unwrap_or_default(), &parse.query, &types).await?;
                 self.wire.outgoing.send(ParseComplete::new());
             }
-            Request::Bind(bind) => self.bind(bind)?,
+            Request::Bind(bind) => self.bind(bind).await?,
             Request::Describe(describe) => self.describe(describe.target_type, &describe.name.unwrap_or_default())?,
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
                 let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
                 self.execute(&mut portal, if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX })
                     .await?;
+                self.session.note_delivered();
                 self.portals.insert(name, portal);
             }
             Request::Close(close) => {
@@ -172,6 +172,8 @@ impl Conversation {
         let script = self.session.parse(sql).await?;
         let statements = &script.statements;
         if statements.is_empty() {
+            // It ends a transaction that the extended protocol began, as any other query string does.
+            self.session.sync().await?;
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
         for (position, statement) in statements.iter().enumerate() {
@@ -187,6 +189,7 @@ impl Conversation {
                     tag.spell(send_rows(&self.session, &mut rows, &formats, u64::MAX, out).await?)
                 }
             };
+            self.session.note_delivered();
             if position + 1 == statements.len() {
                 self.session.sync().await?;
             }
@@ -195,7 +198,7 @@ impl Conversation {
         Ok(())
     }
 
-    fn bind(&mut self, bind: Bind) -> Result<()> {
+    async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.portal_name.unwrap_or_default();
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
@@ -212,7 +215,10 @@ impl Conversation {
             .parameters
             .iter()
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
-        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + 2 * values.sum::<usize>())?;
+        let value_bytes = 2 * values.sum::<usize>();
+        let start = self.session.begin_portal(&prepared).await?;
+        let field_bytes: usize = start.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len()).sum();
+        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + field_bytes)?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in
@@ -222,36 +228,35 @@ impl Conversation {
             reader.push(bytes.as_deref())?;
             parameters.push((Value::from_array(&reader.finish(), 0), ty));
         }
-        let formats = prepared
+        let formats = start
             .fields
             .as_ref()
             .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
-        let transactions_ended = self.session.transactions_ended();
         self.portals.insert(
             name,
-            Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended, _memory },
+            Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory },
         );
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
     }
 
     fn describe(&mut self, target: u8, name: &str) -> Result<()> {
-        let (prepared, formats) = if target == b'S' {
+        let (fields, formats) = if target == b'S' {
             let prepared = self.session.prepared(name)?;
             self.wire
                 .outgoing
                 .send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
             let formats = formats(&[], prepared.fields.as_ref().map_or(0, Vec::len))?;
-            (prepared, formats)
+            (prepared.fields.clone(), formats)
         } else if let Some(portal) = self.portals.get(name) {
-            (portal.prepared.clone(), portal.formats.clone())
+            (portal.start.fields.clone(), portal.formats.clone())
         } else {
             // A cursor is a portal too, and drivers describe one before they fetch from it.
             let fields = self.session.cursor_fields(name).ok_or_else(|| no_such_portal(name))?;
             self.wire.outgoing.send(description(&fields, &formats(&[], fields.len())?));
             return Ok(());
         };
-        match &prepared.fields {
+        match &fields {
             Some(fields) => self.wire.outgoing.send(description(fields, &formats)),
             None => self.wire.outgoing.send(NoData::new()),
         }
@@ -265,9 +270,9 @@ impl Conversation {
         };
         self.session.show_executing(&portal.prepared);
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
-            Progress::NotStarted => self.session.execute(statement, &portal.parameters, &mut self.wire).await?,
+            Progress::NotStarted => self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?,
             Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
-                self.session.arm();
+                self.session.resume_portal(statement);
                 Outcome::Rows(*rows, tag)
             }
             _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
@@ -278,14 +283,7 @@ impl Conversation {
             Outcome::Done(tag) => tag,
             Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
             Outcome::Rows(mut rows, tag) => {
-                // The client will decode these bytes by the description that it was given.
-                let oids = |fields: &Fields| fields.iter().map(|field| oids::oid(field.ty)).collect::<Vec<_>>();
-                if portal.prepared.fields.as_ref().map(oids) != Some(oids(&rows.fields)) {
-                    return Err(SqlError::new(
-                        SqlState::FEATURE_NOT_SUPPORTED,
-                        "cached plan must not change result type",
-                    ));
-                }
+                portal.start.check_result_type(&rows.fields)?;
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {

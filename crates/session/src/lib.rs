@@ -38,5 +38,5 @@ pub use dispatch::{Field, Fields, Rows};
 pub use login::{Challenge, Demand, Entry, Login};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use parsing::Script;
-pub use session::{ENTRY_BYTES, Outcome, Prepared, Session, Tag};
+pub use session::{ENTRY_BYTES, Outcome, PortalStart, Prepared, Session, Tag};
 pub use warehouse::Warehouse;

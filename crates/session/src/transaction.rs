@@ -195,6 +195,8 @@ impl Transaction {
             Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
+        let older = fixed.filter(|fixed| fixed.commit() < latest.commit());
+        let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = committed.with(&self.work.catalog)?;
@@ -203,6 +205,7 @@ impl Transaction {
             snapshot,
             is_fresh,
             catalog,
+            drift,
             work: self.work.clone(),
             txn: self.id(),
             statements: self.statements.clone(),

@@ -122,6 +122,8 @@ pub(crate) enum Access {
 pub(crate) struct Call {
     /// Without `pg_catalog.`.
     pub name: String,
+    /// It was written with `pg_catalog.`, or in syntax of its own, and so cannot mean a user's function.
+    pub is_built_in: bool,
     pub args: Vec<Expr>,
     pub star: bool,
     pub distinct: bool,
@@ -281,6 +283,8 @@ pub(crate) enum FromSource {
     },
     Function {
         name: String,
+        /// As in [`Call`].
+        is_built_in: bool,
         args: Vec<Expr>,
         with_ordinality: bool,
         /// `AS (name type, ...)`, for a function that gives whichever columns it is asked for.

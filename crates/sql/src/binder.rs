@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Catalog, CatalogChange, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
@@ -15,6 +16,7 @@ use crate::column_names::column_positions;
 use crate::deferred::Deferred;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
+use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level, Shape};
@@ -106,6 +108,9 @@ pub(crate) struct Binder<'a> {
     pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
+    /// Set if the plan will be thrown away, as that of a view which is being defined is.
+    pub is_only_checked: bool,
+    pub prepared_literals: PreparedLiterals,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
     locks: Vec<(ObjectId, LockMode)>,
@@ -143,6 +148,8 @@ impl<'a> Binder<'a> {
             letter_cases: LetterCases::default(),
             shapes: Vec::new(),
             denial: None,
+            is_only_checked: false,
+            prepared_literals: PreparedLiterals::default(),
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
@@ -155,8 +162,10 @@ impl<'a> Binder<'a> {
     }
 
     /// A binder for text that the catalog keeps, which has no parameters and nothing of this statement in scope.
+    /// Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
-        Binder { catalog: self.catalog.clone(), ..Binder::new(self.environment, Parameters::Values(&[])) }
+        let binder = Binder::new(self.environment, Parameters::Values(&[]));
+        Binder { catalog: self.catalog.clone(), is_only_checked: true, ..binder }
     }
 
     /// The same, for text that is only checked.
@@ -179,6 +188,7 @@ impl<'a> Binder<'a> {
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
         let command = parsed.command();
         self.begin_calls(parsed);
+        self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
         self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
@@ -230,7 +240,9 @@ impl<'a> Binder<'a> {
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);
-                statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
+                if statement.query().is_none() && statement.as_owner().is_none() {
+                    return Err(SqlError::unsupported("EXPLAIN of a statement without a plan"));
+                }
                 if !analyze {
                     self.locks.clear();
                 }
@@ -243,7 +255,7 @@ impl<'a> Binder<'a> {
             Command::Execute { name, arguments } => {
                 let argument = |argument| {
                     let argument = self.standalone(Clause::Argument, argument)?;
-                    Ok((self.constant(&argument)?.unwrap_or(Value::Null), argument.ty()))
+                    Ok((self.value_now(&argument)?.unwrap_or(Value::Null), argument.ty()))
                 };
                 Statement::Execute {
                     name: name.clone(),
@@ -287,6 +299,7 @@ impl<'a> Binder<'a> {
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,
             Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,
             Command::GiveRoutine(name, owner) => self.give_routine(name, owner)?,
@@ -400,8 +413,40 @@ impl<'a> Binder<'a> {
         });
     }
 
+    /// Whether the plan is meant to run, as far as is known yet.
+    pub fn will_run(&self) -> bool {
+        !self.is_describing() && !self.is_only_checked && self.denial.is_none()
+    }
+
     /// The value of an expression that is the same for every row. While describing, parameters have none.
+    ///
+    /// The expression may be another role's, in a view. So it has none if it has an effect, or if it calls a user's
+    /// function and the plan will not run.
     pub fn constant(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        let mut calls_routine = false;
+        expr.visit(&mut |part| {
+            calls_routine |=
+                matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE);
+        });
+        if expr.has_effect() || calls_routine && !self.will_run() {
+            self.infer_from(expr);
+            return self.record_evaluation(expr).map(|()| None);
+        }
+        self.evaluate(expr)
+    }
+
+    /// The same, for a value without which the statement cannot run. The statement's own text may have effects here.
+    pub fn value_now(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        if !self.will_run() {
+            return self.constant(expr);
+        }
+        if expr.has_effect() && (self.is_in_stored_text() || !self.calls.inlining.is_empty()) {
+            return Err(SqlError::unsupported("a call with an effect where a view or a function needs a constant"));
+        }
+        self.evaluate(expr)
+    }
+
+    fn evaluate(&mut self, expr: &Expr) -> Result<Option<Value>> {
         self.infer_from(expr);
         let mut varies = false;
         expr.visit(&mut |part| varies |= matches!(part, Expr::Column(_) | Expr::Parameter(..)));
@@ -409,7 +454,9 @@ impl<'a> Binder<'a> {
             Expr::Literal(value, _) => Ok(Some(value.clone())),
             _ if !varies => {
                 self.record_evaluation(expr)?;
-                expr::evaluate_constant(expr, self.environment.context()).map(Some)
+                let mut expr = expr.clone();
+                self.prepared_literals.read(&mut expr)?;
+                expr::evaluate_constant(&expr, self.environment.context()).map(Some)
             }
             _ => Ok(None),
         }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
-use model::{LockMode, SqlError, Type};
+use model::{LockMode, ObjectId, SqlError, Type};
 
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
@@ -69,6 +69,8 @@ pub(crate) enum Command {
         name: Name,
         with_data: bool,
     },
+    /// The part of a REFRESH that is run as the view's owner. It has no syntax.
+    Refill(ObjectId),
     CreateRoutine(Box<CreateRoutine>),
     AlterRoutine(RoutineName, RoutineAlteration),
     GiveRoutine(RoutineName, RoleName),
@@ -466,11 +468,13 @@ pub struct Parsed {
     pub(crate) variables: Option<Arc<Variables>>,
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
+    /// The time zone and clock by which its literals are read, if it was prepared.
+    pub(crate) prepared_in: Option<Arc<expr::Context>>,
 }
 
 impl Parsed {
     pub(crate) fn new(command: Command) -> Self {
-        Self { command: Arc::new(command), variables: None, results: Vec::new() }
+        Self { command: Arc::new(command), variables: None, results: Vec::new(), prepared_in: None }
     }
 
     pub(crate) fn command(&self) -> &Command {
@@ -484,6 +488,17 @@ impl Parsed {
     #[must_use]
     pub fn with_variables(&self, variables: Arc<Variables>) -> Self {
         Self { variables: Some(variables), ..self.clone() }
+    }
+
+    /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.
+    #[must_use]
+    pub fn prepared_in(self, context: &expr::Context) -> Self {
+        let has_query = match self.command() {
+            Command::CreateTable(create) => matches!(create.content, TableContent::Query { .. }),
+            Command::Call(_) | Command::Declare { .. } | Command::Explain { .. } => true,
+            _ => self.is_query_or_write(),
+        };
+        Self { prepared_in: has_query.then(|| Arc::new(context.clone())), ..self }
     }
 
     /// Gives the result of the call that its last binding asked for.
@@ -517,6 +532,10 @@ impl Parsed {
     /// For a load that commits as it goes, the name of the table in which it records its files.
     pub fn file_log(&self) -> Option<&str> {
         if let Command::Copy(copy) = self.command() { copy.file_log.as_deref() } else { None }
+    }
+
+    pub fn creates_materialized_view(&self) -> bool {
+        matches!(self.command(), Command::CreateMaterializedView(_))
     }
 
     pub fn is_lock_table(&self) -> bool {

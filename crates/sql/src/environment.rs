@@ -1,12 +1,20 @@
 //! What binding needs from the session.
 
-use model::catalog::Catalog;
+use model::catalog::{Catalog, Drift};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
 pub trait Environment {
     /// At the statement's snapshot, with the transaction's own changes.
     fn catalog(&self) -> &Catalog;
+    /// Set if the catalog has the rights of a later commit than its definitions.
+    fn drift(&self) -> Option<&Drift> {
+        None
+    }
+    /// Whether the statement is part of an operation that may leave nothing behind in the session, such as REFRESH.
+    fn is_restricted(&self) -> bool {
+        false
+    }
     fn context(&self) -> &expr::Context;
     /// The role whose rights the statement has: `current_user`.
     fn current_role(&self) -> RoleId;

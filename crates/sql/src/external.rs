@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use expr::{Column, Expr};
 use itertools::Itertools;
-use model::catalog::{External, Relation, Table, TableColumn};
+use model::catalog::{External, Privileges, Relation, Table, TableColumn};
 use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{CopyIn, Logical};
 use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectPolicy};
@@ -134,7 +134,7 @@ impl Binder<'_> {
         Ok((plan, crate::write::row_of(table, &values)))
     }
 
-    /// Whoever may read the table adds to its log, by the right of whoever made it.
+    /// Whoever may read the table adds to its log, by the right of the table's owner.
     fn reject_policy(&mut self, table: &Table, external: &External) -> Result<Option<RejectPolicy>> {
         let Some(rejects) = &external.rejects else { return Ok(None) };
         let limit =
@@ -144,6 +144,9 @@ impl Binder<'_> {
             let message = format!("the error log of external table \"{}\" has been dropped", table.name.name);
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message).hint("Create the external table again."));
         };
+        if let Some(access) = self.catalog.access(table.id).filter(|_| !rejects.owns_log && self.denial.is_none()) {
+            self.denial = self.check(access.owner, log.id, Privileges::INSERT).err();
+        }
         self.lock(log.id, LockMode::Append);
         Ok(Some(RejectPolicy { limit, log: Some(self.as_reject_log(&log)?) }))
     }
@@ -164,7 +167,7 @@ impl Binder<'_> {
     /// The table that a function's only argument names, and the name of its log.
     pub fn error_log_named(&mut self, args: &[Expr]) -> Result<(Arc<Table>, Vec<String>)> {
         let name = match args {
-            [name] => self.constant(name)?,
+            [name] => self.value_now(name)?,
             _ => None,
         };
         let Some(Value::Text(name)) = name else {

@@ -32,6 +32,7 @@ mod merge;
 mod on_conflict;
 mod partition_command;
 mod partitions;
+mod prepared_literals;
 mod query;
 mod recorder;
 mod refusal;
@@ -48,6 +49,7 @@ mod statement;
 mod stored;
 mod syntax;
 mod type_name;
+mod validation;
 mod variables;
 mod write;
 
@@ -64,4 +66,5 @@ pub use statement::{
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
+pub use validation::Validation;
 pub use variables::{Content, NameConflict, Variable, Variables};

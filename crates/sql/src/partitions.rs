@@ -31,6 +31,8 @@ impl Binder<'_> {
         while !table.partitioning.key.is_empty() && !self.is_describing() {
             node = match node {
                 Logical::Filter { input, predicate } => {
+                    // A literal that cannot be read fails the statement when its plan is finished.
+                    let _ = self.prepared_literals.read(predicate);
                     conjuncts.push(expr::simplify(predicate.clone(), context));
                     input
                 }

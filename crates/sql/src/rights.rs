@@ -66,7 +66,7 @@ impl Binder<'_> {
 
     pub fn check(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
         match self.catalog.privileges(role, object).intersects(any_of) {
-            true => Ok(()),
+            true => self.environment.drift().map_or(Ok(()), |drift| drift.check_right(role, object, any_of)),
             false => Err(SqlError::denied(format!("permission denied for {}", self.describe(object)))),
         }
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Table};
-use model::{ObjectId, SqlError, Type, Value};
+use model::{ObjectId, RoleId, SqlError, Type, Value};
 use plan::logical::{CopyIn, Query};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
-use crate::{Assertion, Parsed};
+use crate::syntax::Command;
+use crate::{Assertion, Parsed, Validation};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -27,6 +28,11 @@ pub enum Statement {
     Define {
         tag: &'static str,
         changes: Vec<CatalogChange>,
+    },
+    /// The session runs the rest as the view's owner. See [`Statement::as_owner`].
+    Refresh {
+        view: ObjectId,
+        owner: RoleId,
     },
     Reshape(Reshape),
     Reorganize(Box<Reorganize>),
@@ -105,6 +111,19 @@ impl Statement {
             _ => None,
         }
     }
+
+    /// For a REFRESH, the view's owner and the statement that is to be bound and run as that role.
+    pub fn as_owner(&self) -> Option<(RoleId, Parsed)> {
+        match *self {
+            Statement::Refresh { view, owner } => Some((owner, Parsed::new(Command::Refill(view)))),
+            Statement::Explain { ref statement, analyze, style } => {
+                let Statement::Refresh { view, owner } = **statement else { return None };
+                let command = Box::new(Command::Refill(view));
+                Some((owner, Parsed::new(Command::Explain { command, analyze, style })))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
@@ -116,6 +135,7 @@ pub struct Reorganize {
     pub violations: Vec<(Query, SqlError)>,
     /// That the rows of a new partition keep its table's keys.
     pub assertions: Vec<Assertion>,
+    pub validations: Vec<Validation>,
     pub moves: Option<Write>,
 }
 
@@ -159,6 +179,8 @@ pub struct Reshape {
     /// Whether the copy must spread the rows, even if they could stay where they are.
     pub reorganizes: bool,
     pub assertions: Vec<Assertion>,
+    /// The checks that the rows are not known to pass. The copy evaluates none.
+    pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
     pub keys: Vec<ObjectId>,
 }

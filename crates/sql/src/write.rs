@@ -424,8 +424,15 @@ impl Binder<'_> {
         Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
     }
 
-    /// NOT NULL and CHECK, for a row with these values.
-    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+    /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
+    pub fn store_moved(&mut self, plan: Logical, table: &Arc<Table>, row: Vec<Expr>) -> Result<Logical> {
+        let (plan, values) = self.project(plan, table.columns.iter().map(|column| column.name.as_str()).zip(row))?;
+        self.note_new_values(table, |_| true);
+        let checks = Self::null_checks(table, &values);
+        Ok(Logical::Insert { input: Box::new(plan), table: table.clone(), values, checks, replaces: None, export: None })
+    }
+
+    fn null_checks(table: &Table, values: &[Column]) -> Vec<Check> {
         let relation = &table.name.name;
         let mut checks = Vec::new();
         for (stored, value) in table.columns.iter().zip(values).filter(|(stored, _)| stored.not_null) {
@@ -438,6 +445,13 @@ impl Binder<'_> {
                 error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
             });
         }
+        checks
+    }
+
+    /// NOT NULL and CHECK, for a row with these values.
+    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+        let relation = &table.name.name;
+        let mut checks = Self::null_checks(table, values);
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use model::Term;
+use model::catalog::DroppedAccess;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
@@ -30,6 +31,7 @@ pub struct Applied {
     pub term: Term,
     pub state: ClusterState,
     pub history: History,
+    pub dropped_access: DroppedAccess,
     /// The size of the entries that this process has applied since it started.
     pub(super) log_bytes: usize,
 }
@@ -49,9 +51,17 @@ impl Applied {
                 self.history.note_membership(*at, segment, &before, self.state.membership(segment));
                 outcome
             }
+            Command::Commit(ref record) if !record.catalog.is_empty() => {
+                let before = self.state.catalog().clone();
+                let outcome = self.state.apply(self.term, command);
+                self.dropped_access.note(self.state.commit(), &before, &record.catalog, self.state.catalog());
+                outcome
+            }
             _ => self.state.apply(self.term, command),
         };
-        commands.iter().map(apply).collect()
+        let outcomes = commands.iter().map(apply).collect();
+        self.dropped_access.forget_through(self.state.horizon());
+        outcomes
     }
 }
 
@@ -65,7 +75,8 @@ impl Machine {
     pub fn new(store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
         let state = ClusterState::default();
         let history = History::default();
-        let (applied, subscription) = watch::channel(Arc::new(Applied { term: Term(0), state, history, log_bytes: 0 }));
+        let empty = Applied { term: Term(0), state, history, dropped_access: DroppedAccess::default(), log_bytes: 0 };
+        let (applied, subscription) = watch::channel(Arc::new(empty));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };
         snapshot.iter().try_for_each(|snapshot| machine.restore(snapshot))?;
@@ -88,7 +99,8 @@ impl Machine {
         let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
         let log_bytes = self.applied.borrow().log_bytes;
         let (state, history) = decode(&snapshot.state)?;
-        self.publish(Applied { term, state, history, log_bytes })?;
+        let dropped_access = self.applied.borrow().dropped_access.clone();
+        self.publish(Applied { term, state, history, dropped_access, log_bytes })?;
         self.meta = snapshot.meta.clone();
         Ok(())
     }

@@ -201,7 +201,10 @@ impl Catalog {
 
     /// All that `role` may do with the object, by any route.
     pub fn privileges(&self, role: RoleId, object: ObjectId) -> Privileges {
-        let Some(access) = self.access(object) else { return Privileges::empty() };
+        self.access(object).map_or(Privileges::empty(), |access| self.privileges_under(role, access))
+    }
+
+    pub(super) fn privileges_under(&self, role: RoleId, access: &Access) -> Privileges {
         if self.roles.is_superuser(role) {
             return access.class.privileges();
         }

@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod definition;
+mod drift;
 mod external;
 mod format;
 mod keys;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
+pub use drift::{Drift, DroppedAccess};
 pub use external::{External, ExternalRejects};
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
@@ -456,6 +458,7 @@ impl Catalog {
     }
 
     /// These definitions, under the roles and grants of a later commit. An object that is gone by then keeps its own.
+    /// [`Drift`] says which of those rights may be used.
     #[must_use]
     pub fn with_rights_of(&self, later: &Catalog) -> Catalog {
         let mut access = later.access.clone();

@@ -27,6 +27,8 @@ impl Session {
     pub fn fail(&mut self) {
         self.script_has_several = false;
         self.assignments = Assignments::default();
+        self.portal_view = None;
+        self.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => {

@@ -1,7 +1,7 @@
 //! What the binder may ask of a session.
 
 use dispatch::ReadView;
-use model::catalog::{Catalog, Privileges};
+use model::catalog::{Catalog, Drift, Privileges};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
@@ -20,6 +20,14 @@ pub(crate) struct Environment<'a> {
 impl sql::Environment for Environment<'_> {
     fn catalog(&self) -> &Catalog {
         &self.view.catalog
+    }
+
+    fn drift(&self) -> Option<&Drift> {
+        self.view.drift.as_deref()
+    }
+
+    fn is_restricted(&self) -> bool {
+        self.session.routines.scope.is_restricted
     }
 
     fn context(&self) -> &expr::Context {

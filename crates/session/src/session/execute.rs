@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dispatch::{Fields, ReadView, Rows};
+use dispatch::{ReadView, Rows};
 use memory::Reservation;
 use model::catalog::{Catalog, Relation, changed_meanwhile};
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
@@ -46,7 +46,9 @@ impl Session {
 
     /// The protocol's Parse. The unnamed statement is replaced without complaint.
     pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
-        self.prepared.remove("");
+        if name.is_empty() {
+            self.prepared.remove(name);
+        }
         self.adopt_assignments().await?;
         let mut script = self.parse(sql).await?;
         if script.statements.len() > 1 {
@@ -64,6 +66,8 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
+        // As in PostgreSQL, the length or precision of a parameter's type means nothing.
+        let types = &Vec::from_iter(types.iter().map(|ty| ty.unconstrained()));
         let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
             None => (types.to_vec(), None),
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
@@ -74,6 +78,7 @@ impl Session {
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
+        let statement = statement.map(|parsed| parsed.prepared_in(&self.context));
         let names = fields.iter().flatten().map(|field| field.name.len() + size_of_val(field));
         let text = self.handle.activity().text.clone();
         let description = self
@@ -106,6 +111,7 @@ impl Session {
             },
         };
         self.bound_memory = None;
+        self.portal_view = None;
         outcome
     }
 
@@ -115,19 +121,23 @@ impl Session {
         parameters: &[(Value, Type)],
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
+        if parsed.creates_materialized_view() {
+            self.begin_statement(None)?;
+            let view = self.view_for(parsed).await?;
+            return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
+        }
         let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
         if let Statement::Execute { name, arguments } = statement {
             let prepared = self.prepared(&name)?;
             let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
             let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
             (statement, view) = self.resolve(parsed, &arguments).await?;
-            let shape =
-                |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
-            if prepared.fields.as_ref().map(shape) != self.fields_of(&statement).as_ref().map(shape) {
-                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
-            }
+            super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
         }
         match view {
+            Some(view) if let Some((owner, rest)) = statement.as_owner() => {
+                Box::pin(self.run_restricted(owner, &rest, view, client)).await
+            }
             Some(view) => self.run_on_tables(statement, view, client).await,
             None => self.run_on_session(statement).await,
         }
@@ -232,7 +242,10 @@ impl Session {
         if matches!(statement, Some(Statement::Rollback)) { Ok(()) } else { self.advisory.check_are_held() }
     }
 
-    async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+    pub(super) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+        if let Some(view) = self.portal_view.take() {
+            return Ok(view);
+        }
         if let Some(view) = &self.routines.scope.callers_view {
             return Ok(view.clone());
         }
@@ -284,6 +297,7 @@ impl Session {
             Statement::Write(sql::Write { verb: sql::WriteVerb::CopyOut, .. }) => return Ok(false),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Refresh { .. } => verb_name(&sql::WriteVerb::Refresh),
             Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use dispatch::{Delivery, Field, Fields, ReadView, Rows};
-use model::{Result, RuleSet, SqlError, Type};
+use model::catalog::Privileges;
+use model::{Result, Rule, RuleSet, SqlError, Type};
+use plan::logical::{Logical, Query};
 use planner::{NodeActuals, Planned};
 use serde_json::json;
 use sql::{ExplainStyle, Statement, Write};
@@ -19,6 +21,35 @@ pub(super) fn fields(style: ExplainStyle) -> Fields {
 
 impl Session {
     pub(super) async fn explain(
+        &mut self,
+        statement: Statement,
+        analyze: bool,
+        style: ExplainStyle,
+        view: ReadView,
+    ) -> Result<Outcome> {
+        // This rule makes a filter of a column's commonest values, which a view may be there to hide.
+        let mut disabled = self.settings.disabled_rules();
+        if statement.query().is_some_and(|query| !self.may_read_every_table(query, &view)) {
+            disabled.insert(Rule::CommonKeyWindowSplit);
+        }
+        let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
+        let overridden = self.settings_to_change().override_with(&[setting], None);
+        let outcome = self.plan_or_run(statement, analyze, style, view).await;
+        self.settings.restore(overridden);
+        outcome
+    }
+
+    fn may_read_every_table(&self, query: &Query, view: &ReadView) -> bool {
+        let mut may_read = true;
+        query.root.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                may_read &= view.catalog.privileges(self.current_role(), scan.table.id).contains(Privileges::SELECT);
+            }
+        });
+        may_read
+    }
+
+    async fn plan_or_run(
         &mut self,
         statement: Statement,
         analyze: bool,

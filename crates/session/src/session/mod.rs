@@ -6,6 +6,8 @@
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
+//! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
+//! | `portals` | begins the protocol's portals, and keeps cursors from going on past rows that were lost |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys` | checks unique keys once rows have been written |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
@@ -18,7 +20,9 @@ mod execute;
 mod explain;
 mod external;
 mod file_log;
+mod frames;
 mod keys;
+mod portals;
 mod reorganize;
 mod reshape;
 mod routines;
@@ -29,13 +33,14 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{DrawnValues, Fields, Rows};
+use dispatch::{DrawnValues, Fields, ReadView, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
+pub use self::portals::PortalStart;
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
@@ -71,6 +76,12 @@ pub struct Session {
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
+    /// The cursor whose rows the running statement has taken, until they have been delivered.
+    fetching: Option<String>,
+    /// The view that the running portal took at its Bind, until its statement is bound.
+    portal_view: Option<ReadView>,
+    /// The earliest savepoint that has been rolled back to since the portals were last looked at.
+    rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
     routines: Routines,
     drawn: Arc<parking_lot::Mutex<DrawnValues>>,
@@ -98,6 +109,10 @@ struct Cursor {
     pub held_since: Option<u64>,
     /// How many savepoints had been made when it was declared. Rolling back to any of those closes it.
     pub savepoints_before: u64,
+    /// What its query has asked of `set_config`. It runs ahead, but that takes effect only at a FETCH.
+    pub assignments: Assignments,
+    /// Set once a FETCH has failed, perhaps after taking rows.
+    pub has_failed: bool,
     pub _memory: Reservation,
 }
 
@@ -145,6 +160,9 @@ impl Session {
             advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),
             cursors: HashMap::new(),
+            fetching: None,
+            portal_view: None,
+            rolled_back_to: None,
             notices: Vec::new(),
             drawn: Arc::default(),
             transactions_ended: 0,
@@ -221,11 +239,6 @@ impl Session {
     /// How long the session may now wait for its client's next message, if there is a limit.
     pub fn idle_timeout(&self) -> Option<std::time::Duration> {
         self.settings.timeout("idle_in_transaction_session_timeout").filter(|_| self.status() != Status::Idle)
-    }
-
-    /// A portal lasts only as long as this stays the same.
-    pub fn transactions_ended(&self) -> u64 {
-        self.transactions_ended
     }
 
     pub fn take_notices(&mut self) -> Vec<SqlError> {

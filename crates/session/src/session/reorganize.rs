@@ -9,7 +9,7 @@ use super::statements::Outcome;
 
 impl Session {
     pub(super) async fn reorganize(&mut self, statement: Reorganize, mut view: ReadView) -> Result<Outcome> {
-        let Reorganize { tag, changes, violations, assertions, moves } = statement;
+        let Reorganize { tag, changes, violations, assertions, validations, moves } = statement;
         // The snapshot of REPEATABLE READ may lack rows, which would then go unchecked or be left behind.
         if !view.is_fresh {
             view.snapshot = view.leader.snapshot().await?;
@@ -20,6 +20,9 @@ impl Session {
             if self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_row_count().await? > 0 {
                 return Err(error);
             }
+        }
+        for validation in &validations {
+            self.validate(validation, None, &view).await?;
         }
         for assertion in assertions {
             self.assert(assertion, false, &view).await?;

@@ -17,7 +17,7 @@ use crate::written::Written;
 /// A guess at how many rows are added during the first pass.
 const LATE_ROWS: u64 = 10_000;
 
-fn restrict(query: &mut Query, to: Option<Recent>) {
+pub(super) fn restrict(query: &mut Query, to: Option<Recent>) {
     query.root.visit_mut(&mut |node| {
         if let Logical::Scan(scan) = node {
             scan.recent = to;
@@ -35,7 +35,7 @@ impl Session {
 
     /// Takes the rows that were committed `after` some point, or else all. Returns the point up to which it took them.
     async fn reshape_rows(&mut self, reshape: &Reshape, after: Option<CommitNumber>) -> Result<CommitNumber> {
-        let Reshape { table, copy, reorganizes, assertions, keys, .. } = reshape;
+        let Reshape { table, copy, reorganizes, assertions, validations, keys, .. } = reshape;
         let mut view = self.open_transaction().latest_view().await?;
         let through = view.snapshot.commit();
         if after == Some(through) {
@@ -59,6 +59,9 @@ impl Session {
             self.open_transaction().record_write(&written, table.storages().collect(), rows);
             new_rows = new_rows.map(|_| Recent { since: Since::Statement(finished.statement), estimated_rows: rows });
             view = self.open_transaction().latest_view().await?;
+        }
+        for validation in validations {
+            self.validate(validation, new_rows, &view).await?;
         }
         // In new storage, COMMIT could no longer tell which rows others have added since the transaction's own check.
         let is_unconfirmed = copy.is_some() && view.work.unconfirmed.contains_key(&table.id);

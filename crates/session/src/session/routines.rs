@@ -48,6 +48,14 @@ pub(super) struct Scope {
     half_written: Vec<ObjectId>,
     may_end_transaction: bool,
     pub has_owners_rights: bool,
+    /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
+    pub is_restricted: bool,
+}
+
+impl Scope {
+    pub fn restricted(&self) -> Scope {
+        Scope { may_end_transaction: false, has_owners_rights: true, is_restricted: true, ..self.clone() }
+    }
 }
 
 impl Routines {
@@ -62,7 +70,28 @@ impl Routines {
 
     /// Fails if the routine that is running may not run this statement.
     pub fn check_allows(&self, statement: &Statement) -> Result<()> {
-        let Scope { callers_view, stands_for_many, half_written, .. } = &self.scope;
+        let Scope { callers_view, stands_for_many, half_written, is_restricted, .. } = &self.scope;
+        match statement {
+            Statement::Begin { .. }
+            | Statement::Commit
+            | Statement::Rollback
+            | Statement::Savepoint(_)
+            | Statement::Release(_)
+            | Statement::RollbackTo(_)
+                if self.is_running() =>
+            {
+                return Err(controls_transaction());
+            }
+            Statement::Prepare { .. }
+            | Statement::Deallocate(_)
+            | Statement::Declare { hold: true, .. }
+            | Statement::Close(_)
+                if *is_restricted =>
+            {
+                return Err(SqlError::denied("cannot execute this statement within security-restricted operation"));
+            }
+            _ => {}
+        }
         if callers_view.is_some() && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
             return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
         }
@@ -82,6 +111,10 @@ impl Routines {
     }
 }
 
+fn controls_transaction() -> SqlError {
+    SqlError::unsupported("this way of controlling a transaction, in a function,")
+}
+
 fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
 }
@@ -92,6 +125,10 @@ fn write_of(statement: &Statement) -> Option<&Write> {
         Statement::Explain { statement, .. } => write_of(statement),
         _ => None,
     }
+}
+
+fn check_owner(Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
+    view.drift.as_ref().filter(|_| routine.is_security_definer).map_or(Ok(()), |drift| drift.check_owner(routine.id))
 }
 
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
@@ -114,6 +151,7 @@ impl Session {
             false => self.status() == Status::Idle && !self.script_has_several,
         };
         let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
+        check_owner(&callee, &view)?;
         let catalog = view.catalog.clone();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
@@ -138,6 +176,7 @@ impl Session {
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
+        check_owner(&callee, view)?;
         // A call that may not be needed could recur for ever.
         if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
             return Ok((CallResult::Varies, None));
@@ -224,18 +263,14 @@ impl Session {
         scope.stack.push(*id);
         scope.has_owners_rights |= is_security_definer;
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
-        let has_overrides = owner.is_some() || !settings.is_empty();
-        let overridden =
-            has_overrides.then(|| self.settings_to_change().override_with(settings, owner.map(|it| &**it)));
         let context = self.context.clone();
-        let outer = std::mem::replace(&mut self.routines.scope, scope);
+        let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
 
         let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
         let outcome = plpgsql::call(&mut host, callee, arguments).await;
 
-        self.routines.scope = outer;
+        self.leave(frame);
         self.context = expr::Context { transaction_start: self.context.transaction_start, ..context };
-        overridden.into_iter().for_each(|overridden| self.settings.restore(overridden));
         outcome
     }
 
@@ -263,19 +298,8 @@ impl Session {
     }
 
     async fn run_in_routine(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], most_rows: u64) -> Result<Reply> {
-        let controls_transaction = matches!(
-            parsed.as_session_statement(),
-            Some(
-                Statement::Begin { .. }
-                    | Statement::Commit
-                    | Statement::Rollback
-                    | Statement::Savepoint(_)
-                    | Statement::Release(_)
-                    | Statement::RollbackTo(_)
-            )
-        );
-        if controls_transaction || parsed.file_log().is_some() {
-            return Err(SqlError::unsupported("this way of controlling a transaction, in a function,"));
+        if parsed.file_log().is_some() {
+            return Err(controls_transaction());
         }
         let reply = if parsed.is_call() {
             self.call_procedure(parsed, parameters).await
@@ -290,7 +314,8 @@ impl Session {
         self.bound_memory = None;
         // They must keep their places among the routine's own.
         self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice));
-        let reply = reply?;
+        let reply = reply.inspect_err(|_| self.fail_fetch())?;
+        self.note_delivered();
         self.adopt_assignments().await?;
         Ok(reply)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dispatch::{
     Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
 };
-use model::catalog::{CatalogChange, Distribution, Table};
+use model::catalog::{CatalogChange, Distribution, Privileges, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
@@ -15,6 +15,7 @@ use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
 use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
+use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Savepoint;
 use crate::written::Written;
 
@@ -209,13 +210,16 @@ impl Session {
     pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
+        let may_read = |table| view.catalog.privileges(self.current_role(), table).contains(Privileges::SELECT);
+        let may_see_keys = targets.iter().all(|target| may_read(target.table.id));
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
         let fields = fields(&dispatch.query);
         let mut finished = match dispatch.query.root.export().cloned() {
             Some(export) => Box::pin(self.export_from_segments(dispatch, export)).await?,
-            None => self.run_query(dispatch, &Delivery::Keep).await?,
+            None if may_see_keys => self.run_query(dispatch, &Delivery::Keep).await?,
+            None => self.run_query(dispatch, &Delivery::Keep).await.map_err(without_partition_key)?,
         };
         let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
         let (outcome, count) = if returning {
@@ -294,16 +298,21 @@ impl Session {
         if self.cursors.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
+        let assignments = Assignments::default();
         let rows = if hold {
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
             self.keep_rows(query, view).await?
         } else {
             self.require_block("DECLARE CURSOR")?;
-            self.start_query(query, view).await?
+            let sessions_own = std::mem::replace(&mut self.assignments, assignments.clone());
+            let rows = self.start_query(query, view).await;
+            self.assignments = sessions_own;
+            rows?
         };
         let _memory = self.memory.require(ENTRY_BYTES)?;
-        let held_since = hold.then_some(self.transactions_ended());
-        self.cursors.insert(name, Cursor { rows, _memory, held_since, savepoints_before: self.savepoints_made });
+        let held_since = hold.then_some(self.transactions_ended);
+        let savepoints_before = self.savepoints_made;
+        self.cursors.insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
         done("DECLARE CURSOR")
     }
 
@@ -403,6 +412,7 @@ impl Session {
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+        self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);
     }
 
@@ -421,7 +431,14 @@ impl Session {
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
-        let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
+        let Cursor { rows: source, assignments, has_failed, .. } =
+            self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?;
+        if *has_failed {
+            let message = format!("portal \"{cursor}\" cannot be run");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .detail("An earlier FETCH failed, and may have lost some of its rows."));
+        }
+        self.fetching = Some(cursor);
         let wanted = rows.unwrap_or(u64::MAX);
         let mut count = 0;
         let mut spool = Spool::new(self.memory.clone());
@@ -433,6 +450,8 @@ impl Session {
                 spool.push(batch)?;
             }
         }
+        let assigned = std::mem::take(&mut *assignments.lock());
+        self.assignments.lock().extend(assigned);
         Ok(match skip {
             true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
             false => Outcome::Rows(Rows::finished(source.fields.clone(), spool), Tag::Counted("FETCH")),
@@ -532,6 +551,12 @@ impl Session {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
         }
     }
+}
+
+/// The segments quote the key of a row that fits no partition, and they know nothing of rights.
+fn without_partition_key(error: SqlError) -> SqlError {
+    let quotes_key = error.state == SqlState::CHECK_VIOLATION && error.message.starts_with("no partition of relation");
+    if quotes_key { SqlError::new(error.state, &error.message) } else { error }
 }
 
 fn no_such_cursor(name: &str) -> SqlError {

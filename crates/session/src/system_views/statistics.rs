@@ -45,17 +45,19 @@ struct Described<'a> {
     known: ColumnStatistics,
 }
 
-/// The columns of the tables that have rows, and that the role may read.
+/// The columns of the tables that have rows, that the role may read, and that are not another session's.
 async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
     let view = &live.watcher.view;
     let is_wanted = |position, name: &str| {
         let mut lists = request.allowed.iter().filter(|(column, _)| *column == position);
         lists.all(|(_, names)| names.contains(&Value::Text(name.to_owned())))
     };
+    let own_temp_schema = crate::temporary::schema_name(live.watcher.pid);
     let mut described = Vec::new();
     for table in view.catalog.tables() {
         if is_wanted(SCHEMA, &table.name.schema)
             && is_wanted(TABLE, &table.name.name)
+            && (!table.name.is_temporary() || table.name.schema == own_temp_schema)
             && view.catalog.privileges(live.watcher.role, table.id).contains(Privileges::SELECT)
             && let Some(statistics) = live.dispatcher.statistics.of(table, view).await
             && statistics.rows > 0.0

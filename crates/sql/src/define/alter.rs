@@ -124,7 +124,11 @@ impl Binder<'_> {
                 self.require_on_schema(self.user(), &name.schema, Privileges::CREATE)?;
                 name.name.clone_from(new);
             }
-            Alteration::Owner(owner) => self.give_relation(id, &name.schema, owner)?,
+            Alteration::Owner(owner) => {
+                let before = self.catalog.access(id).map(|access| access.owner);
+                self.give_relation(id, &name.schema, owner)?;
+                self.give_greenplum_partitions(id, before)?;
+            }
             Alteration::SetSchema(schema) => {
                 refuse(
                     super::is_reserved(schema) || super::is_reserved(&name.schema),
@@ -245,7 +249,7 @@ impl Binder<'_> {
             rows.computed.insert(old.number, using);
             check_partition_key_keeps_its_values(table, &old, ty)?;
         }
-        self.default_of(&table.columns[position])?;
+        self.describing().default_of(&table.columns[position])?;
         if let Some((sequence, _)) = table.identity(old.number) {
             self.change_sequence(sequence, &SequenceClauses { ty: Some(ty), ..SequenceClauses::default() })?;
         }

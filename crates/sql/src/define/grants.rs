@@ -38,7 +38,11 @@ impl Binder<'_> {
             GrantCommand::OnObjects(granted, grant) => {
                 let objects = self.granted_objects(granted)?;
                 let edit = self.edit(grant)?;
-                objects.into_iter().try_for_each(|object| self.edit_grants(object, &edit))?;
+                for object in objects {
+                    self.check_privileges_suit(object, edit.privileges)?;
+                    self.edit_grants(object, &edit)?;
+                    self.revoke_from_partitions(object, &edit)?;
+                }
                 if grant.verb == GrantVerb::Grant { "GRANT" } else { "REVOKE" }
             }
             GrantCommand::ByDefault { creators, schemas, class, grant } => {
@@ -105,6 +109,30 @@ impl Binder<'_> {
                 Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")))
             }
         }
+    }
+
+    /// ON TABLE may name a sequence, so only now is it known whether USAGE can be meant.
+    fn check_privileges_suit(&self, object: ObjectId, privileges: Privileges) -> Result<()> {
+        let is_table = self.catalog.access(object).is_some_and(|access| access.class == ObjectClass::Relation);
+        if is_table && privileges.contains(Privileges::USAGE) {
+            return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, "invalid privilege type USAGE for table"));
+        }
+        Ok(())
+    }
+
+    /// As in Greenplum, a REVOKE reaches the partitions. Earlier builds gave new ones a copy of their table's grants.
+    fn revoke_from_partitions(&mut self, table: ObjectId, edit: &Edit) -> Result<()> {
+        if edit.verb != GrantVerb::Revoke || !self.catalog.owns(self.user(), table) {
+            return Ok(());
+        }
+        for partition in self.greenplum_partitions(table) {
+            let Some(access) = self.catalog.access(partition).filter(|access| access.grants.is_some()) else { continue };
+            let grantees = edit.grantees.iter().copied().filter(|grantee| *grantee != access.owner).collect();
+            if self.catalog.owns(self.user(), partition) {
+                self.edit_grants(partition, &Edit { grantees, ..*edit })?;
+            }
+        }
+        Ok(())
     }
 
     /// As in PostgreSQL, one who may use the object but does not own it is only warned that nothing was done.

@@ -187,6 +187,7 @@ impl Binder<'_> {
             _ => derived_name(&table.name.name, &column_names(table, &columns), "idx", is_taken),
         };
         let name = name.map_or_else(derived, str::to_owned);
+        self.require_may_name(&table.name.sibling(&name))?;
         table.indexes.push(Index { id: self.fresh_object(), name, columns, is_clustered: false, key });
         Ok(())
     }

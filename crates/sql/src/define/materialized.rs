@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, Materialized, Relation, Table, View};
-use model::{Result, SqlError, SqlState};
+use model::catalog::{Distribution, Materialized, Relation, Table, View, changed_meanwhile};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::table::plain_column;
 use crate::binder::Binder;
@@ -53,6 +53,23 @@ impl Binder<'_> {
             _ => error,
         })?;
         self.require_owner(old.id)?;
+        match self.catalog.access(old.id).map(|access| access.owner) {
+            Some(owner) if with_data && old.materialized.is_some() => {
+                // The owner cannot change under this lock.
+                self.lock(old.id, LockMode::Exclusive);
+                Ok(Statement::Refresh { view: old.id, owner })
+            }
+            _ => self.refill(old, with_data),
+        }
+    }
+
+    /// The session has become the view's owner.
+    pub fn refill_by_id(&mut self, view: ObjectId) -> Result<Statement> {
+        let old = self.catalog.get(view).and_then(Relation::as_table).cloned();
+        self.refill(old.filter(|_| self.is_owned_by(view, &[self.user()])).ok_or_else(changed_meanwhile)?, true)
+    }
+
+    fn refill(&mut self, old: Arc<Table>, with_data: bool) -> Result<Statement> {
         let mut new = self.emptied(&old);
         new.materialized.as_mut().ok_or_else(|| SqlError::unsupported("REFRESH of a table"))?.is_populated = with_data;
         let new = Arc::new(new);
@@ -60,17 +77,12 @@ impl Binder<'_> {
         if with_data { self.fill(new, WriteVerb::Refresh) } else { Ok(self.defined("REFRESH MATERIALIZED VIEW")) }
     }
 
-    /// The query reads with the rights of the owner, as a view does.
+    /// The current user is the view's owner.
     fn fill(&mut self, table: Arc<Table>, verb: WriteVerb) -> Result<Statement> {
         let query =
             table.materialized.as_ref().ok_or_else(|| wrong_kind(&table.name, "materialized view"))?.query.clone();
         let view = View { id: table.id, name: table.name.clone(), columns: table.columns.clone(), query };
         let (plan, fields) = self.expand_view(&Arc::new(view))?;
-        // A function runs with the caller's rights, which its author must not get by way of a REFRESH.
-        if self.calls.has_any && !self.is_owned_by(table.id, &[self.user()]) {
-            return Err(SqlError::unsupported("refreshing another role's materialized view that calls a function")
-                .hint("Use SET ROLE to become its owner first."));
-        }
         self.store_all(plan, &fields, table, verb)
     }
 }

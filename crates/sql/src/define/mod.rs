@@ -43,6 +43,12 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        // Whoever can add a name to a schema can hide a relation that is later on someone's search path.
+        match &change {
+            CatalogChange::Replace { old, new } if old.name() == new.name() => {}
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => self.require_may_name(new.name())?,
+            _ => {}
+        }
         // DROP SCHEMA must wait for this definition to commit, or it would not see what depends on the schema.
         if let CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } = &change {
             new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
@@ -51,6 +57,13 @@ impl Binder<'_> {
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         self.changes.push(change);
         Ok(())
+    }
+
+    fn require_may_name(&self, name: &QualifiedName) -> Result<()> {
+        if name.is_temporary() && self.environment.is_restricted() {
+            return Err(SqlError::denied("cannot create temporary table within security-restricted operation"));
+        }
+        self.require_on_schema(self.user(), &name.schema, Privileges::CREATE)
     }
 
     fn create_relation(&mut self, relation: Relation) -> Result<()> {

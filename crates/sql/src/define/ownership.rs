@@ -24,6 +24,14 @@ impl Binder<'_> {
         self.give(relation, owner)
     }
 
+    /// As in Greenplum, they follow their table, if they were its former owner's.
+    pub(super) fn give_greenplum_partitions(&mut self, table: ObjectId, former: Option<RoleId>) -> Result<()> {
+        let Some(owner) = self.catalog.access(table).map(|access| access.owner) else { return Ok(()) };
+        let mut partitions = self.greenplum_partitions(table);
+        partitions.retain(|partition| self.is_owned_by(*partition, former.as_slice()));
+        partitions.into_iter().try_for_each(|partition| self.give(partition, owner))
+    }
+
     pub fn give_schema(&mut self, name: &str, to: &RoleName) -> Result<Statement> {
         let owner = self.role(to)?;
         let schema = self.schema(name)?;

@@ -6,18 +6,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use expr::Expr;
-use model::catalog::{Distribution, Index, Relation, Table, TableColumn};
+use model::catalog::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::keys::distribution_for_keys;
 use crate::binder::Binder;
-use crate::scalar::{is_null, not};
+use crate::scalar::is_null;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast;
 use crate::write::assign;
-use crate::{Assertion, Reshape, Statement};
+use crate::{Assertion, Reshape, Statement, Validation};
 
 /// What a statement said about a table's rows that the new definition does not show.
 #[derive(Default)]
@@ -87,7 +87,8 @@ impl Binder<'_> {
         self.replace(Relation::Table(old.clone()), Relation::Table(new.clone()))?;
         self.rename_partitions_after(new.id, &old.name.name, &new.name.name)?;
         self.follow_with_sequences(&old, &new, cascade)?;
-        if copy.is_none() && assertions.is_empty() && keys.is_empty() {
+        let validations = self.validations(&old, &new, rows);
+        if copy.is_none() && assertions.is_empty() && validations.is_empty() && keys.is_empty() {
             return Ok(self.defined(tag));
         }
         version::require(FormatVersion::V2, "checking or rewriting a table's rows")?;
@@ -100,6 +101,7 @@ impl Binder<'_> {
             copy,
             reorganizes: rows.reorganizes,
             assertions,
+            validations,
             keys,
         }))
     }
@@ -107,7 +109,7 @@ impl Binder<'_> {
     fn rewritten_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
         let (scan, source) = self.scan(old, None);
         let mut given = Vec::new();
-        for (position, column) in new.columns.iter().enumerate() {
+        for column in &new.columns {
             let stored = old.columns.iter().zip(&source.fields).find(|(stored, _)| stored.number == column.number);
             let value = match (rows.computed.get(&column.number), stored) {
                 (Some(Some(using)), _) => {
@@ -126,16 +128,14 @@ impl Binder<'_> {
                 }
                 _ => error,
             });
-            given.push((position, value?));
+            given.push(value?);
         }
-        let mut checked = new.clone();
-        checked.checks.retain(|check| !check.is_unvalidated);
-        let (plan, _) = self.store_with_defaults(Logical::Scan(scan), &Arc::new(checked), given)?;
+        let plan = self.store_moved(Logical::Scan(scan), &Arc::new(new.clone()), given)?;
         let count = self.count_rows(plan);
         self.finish(count)
     }
 
-    /// One for each NOT NULL and CHECK that the rows are not known to pass. Each is a plain filter, so zones may answer it.
+    /// One for each NOT NULL that the rows are not known to pass. Each is a plain filter, so zones may answer it.
     fn assertions(&self, old: &Table, new: &Arc<Table>) -> Result<Vec<Assertion>> {
         let relation = &new.name.name;
         let mut assertions = Vec::new();
@@ -153,21 +153,22 @@ impl Binder<'_> {
                 ));
             }
         }
-        for check in new.checks.iter().filter(|check| !check.is_unvalidated) {
-            if !old.checks.iter().any(|before| before.id == check.id && !before.is_unvalidated) {
-                let mut binder = self.for_stored_text();
-                let (scan, row) = binder.scan(new, None);
-                let violated = not(binder.check_condition(new, &check.condition, row)?);
-                let violations = binder.filter(Logical::Scan(scan), violated)?;
-                let message =
-                    format!("check constraint \"{}\" of relation \"{relation}\" is violated by some row", check.name);
-                assertions.push(Assertion::empty(
-                    violations,
-                    binder.columns,
-                    SqlError::new(SqlState::CHECK_VIOLATION, message),
-                ));
+        Ok(assertions)
+    }
+
+    /// One for each CHECK that the rows are not known to pass: it is new, or looks at a column that is computed anew.
+    fn validations(&self, old: &Table, new: &Arc<Table>, rows: &RowChanges) -> Vec<Validation> {
+        let sees_new_values = |check: &CheckConstraint| rows.computed.keys().any(|it| check.condition.checks_column(*it));
+        let was_valid = |check: &CheckConstraint| old.checks.iter().any(|it| it.id == check.id && !it.is_unvalidated);
+        let is_due = |check: &&CheckConstraint| !check.is_unvalidated && (sees_new_values(check) || !was_valid(check));
+        let mut validations: Vec<_> =
+            new.checks.iter().filter(is_due).map(|check| self.validation(new, new, new.id, check)).collect();
+        for partition in self.catalog.descendants(new.id).into_iter().filter_map(|id| self.catalog.get(id)) {
+            for check in partition.checks().iter().filter(|check| !check.is_unvalidated && sees_new_values(check)) {
+                let own_rows = self.catalog.table_of(partition);
+                validations.extend(own_rows.map(|own_rows| self.validation(&own_rows, new, partition.id(), check)));
             }
         }
-        Ok(assertions)
+        validations
     }
 }

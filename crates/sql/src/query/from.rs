@@ -64,8 +64,8 @@ impl Binder<'_> {
                 }
                 (plan, source)
             }
-            ast::FromSource::Function { name, args, with_ordinality, definitions } => {
-                self.table_function(name, args, *with_ordinality, definitions, alias)?
+            ast::FromSource::Function { name, is_built_in, args, with_ordinality, definitions } => {
+                self.table_function(name, *is_built_in, args, *with_ordinality, definitions, alias)?
             }
             ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {
@@ -99,6 +99,7 @@ impl Binder<'_> {
     fn table_function(
         &mut self,
         name: &str,
+        is_built_in: bool,
         args: &[ast::Expr],
         with_ordinality: bool,
         definitions: &[(String, ast::TypeName)],
@@ -108,6 +109,7 @@ impl Binder<'_> {
             return self.json_records(name, args, with_ordinality, definitions);
         }
         if !returns_set(name)
+            && !is_built_in
             && let Some(read) = self.user_table_function(name, args, with_ordinality, alias)?
         {
             return Ok(read);

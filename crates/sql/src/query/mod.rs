@@ -142,7 +142,8 @@ impl Binder<'_> {
 
     /// Ends the statement's plan.
     pub fn finish(&mut self, rows: Rows) -> Result<Query> {
-        let (root, fields) = self.materialize(rows)?;
+        let (mut root, fields) = self.materialize(rows)?;
+        self.prepared_literals.read_in_plan(&mut root)?;
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
         for field in &fields {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));

@@ -2,11 +2,12 @@
 
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::deferred::Deferred;
 use crate::scalar::{comparable, is_null};
 use crate::scope::Clause;
 use crate::set_functions::Set;
@@ -239,6 +240,8 @@ impl Binder<'_> {
         };
         let offset = count(Clause::Offset, ordering.offset.as_ref())?;
         let limit = count(Clause::Limit, ordering.limit.as_ref())?;
+        let offset = self.with_one_effect(offset)?;
+        let limit = self.with_one_effect(limit)?;
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
         if ordering.with_ties && ordering.limit == Some(ast::Expr::Literal(ast::Literal::Null)) {
@@ -288,6 +291,19 @@ impl Binder<'_> {
         let row = nulls.iter().map(|column| Expr::null(column.ty)).collect();
         let extra = Logical::Values { columns: nulls.clone(), rows: vec![row] };
         Logical::UnionAll { columns, inputs: vec![(copy, copied), (extra, nulls)] }
+    }
+
+    /// A count that has an effect is left to the running query, as a subquery, so that it is computed once.
+    fn with_one_effect(&mut self, count: Expr) -> Result<Expr> {
+        if !count.has_effect() || !count.columns().is_empty() {
+            return Ok(count);
+        }
+        self.infer_from(&count);
+        let value = self.columns.add("count", count.ty());
+        let plan = Box::new(Logical::unit().project(vec![(value, count)]));
+        self.count_join()?;
+        self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
+        Ok(value.into())
     }
 
     /// The value of LIMIT or OFFSET, if it is known now. NULL means that there is none.

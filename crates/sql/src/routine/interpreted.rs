@@ -172,7 +172,9 @@ impl Binder<'_> {
 
     pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
         let Call { callee, arguments, is_made_once, output_arguments } = call;
-        let (root, columns) = self.project(Logical::unit(), arguments.into_iter().map(|value| ("argument", value)))?;
+        let arguments = arguments.into_iter().map(|value| ("argument", value));
+        let (mut root, columns) = self.project(Logical::unit(), arguments)?;
+        self.prepared_literals.read_in_plan(&mut root)?;
         let outputs = columns.into_iter().map(|column| (String::new(), column)).collect();
         let arguments = Query { root, outputs, columns: self.columns.clone() };
         Ok(Invocation { callee, arguments, is_made_once, output_arguments })

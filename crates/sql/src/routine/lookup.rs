@@ -158,11 +158,37 @@ fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result
     Ok(candidates.pop())
 }
 
+/// The types that a built-in function takes, as far as its bound call shows them.
+fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type> {
+    // No built-in function takes a varchar, though one is passed for a text as it is.
+    let parameter = |ty: Type| if matches!(ty, Type::Varchar(_)) { Type::Text } else { ty };
+    match (name, types, built_in) {
+        // In PostgreSQL these are syntax, take any type, or are a cast that is tried when no function is found.
+        ("coalesce" | "pg_typeof", ..) => Vec::new(),
+        ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "date" | "timestamptz", [ty], _) => {
+            if ty.is_string() || *ty == Type::Unknown { Vec::new() } else { vec![*ty] }
+        }
+        ("text", [Type::Bool | Type::Char(_) | Type::Name | Type::InternalChar], _) => types.to_vec(),
+        ("text", ..) => Vec::new(),
+        (_, _, Expr::Call { args, .. } | Expr::SystemFunctionCall { args, .. }) => {
+            // PostgreSQL declares a `regclass` for many that take an `oid` here.
+            let declared = |(position, arg): (usize, &Expr)| match (types.get(position), arg.ty()) {
+                (Some(&given @ Type::Reg(_)), Type::Oid) => given,
+                (_, ty) => parameter(ty),
+            };
+            args.iter().enumerate().map(declared).collect()
+        }
+        _ => types.iter().map(|ty| if *ty == Type::Unknown { Type::Text } else { parameter(*ty) }).collect(),
+    }
+}
+
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
-    // No built-in function takes a varchar, though one is passed for a text as it is.
-    let parameter = |arg: &Expr| if matches!(arg.ty(), Type::Varchar(_)) { Type::Text } else { arg.ty() };
-    let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(parameter).collect() } else { Vec::new() };
+    let taken = built_in_parameters(built_in, name, types);
+    let is_hidden = (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
+    if is_hidden {
+        return Ok(false);
+    }
     let pairs = || types.iter().zip(&taken);
     if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count()
         == types.len()

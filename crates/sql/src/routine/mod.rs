@@ -89,7 +89,8 @@ impl Binder<'_> {
 
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
         self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
-            let lookup::Resolved::Routine(call) = binder.resolve_call(&call.name, &call.args, true)? else {
+            let name = if call.is_built_in { &format!("pg_catalog.{}", call.name) } else { &call.name };
+            let lookup::Resolved::Routine(call) = binder.resolve_call(name, &call.args, true)? else {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };

@@ -77,7 +77,7 @@ impl Binder<'_> {
             ) if let Ok(digits) = digits.parse::<u8>() => {
                 round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
-            _ if let Some(value) = self.user_function(name, &call.args)? => Ok(value),
+            _ if !call.is_built_in && let Some(value) = self.user_function(name, &call.args)? => Ok(value),
             _ => {
                 let args = self.arguments(name, &call.args)?;
                 self.scalar_function(name, args)
@@ -200,9 +200,14 @@ impl Binder<'_> {
     }
 
     fn session_function(&mut self, name: &str, args: &[Expr]) -> Result<Option<Expr>> {
+        // The arguments of any other function are the running query's to compute.
+        let nulls: Vec<_> = args.iter().map(|arg| (Value::Null, arg.ty())).collect();
+        if self.environment.session_function(name, &nulls).is_none() {
+            return Ok(None);
+        }
         let mut values = Vec::new();
         for arg in args {
-            values.push((self.constant(arg)?.unwrap_or(Value::Null), arg.ty()));
+            values.push((self.value_now(arg)?.unwrap_or(Value::Null), arg.ty()));
         }
         let result = self.environment.session_function(name, &values).transpose()?;
         Ok(result.map(|(value, ty)| Expr::Literal(value, ty)))

@@ -92,6 +92,7 @@ impl Binder<'_> {
     }
 
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        self.note_prepared_literal(expr);
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
         Ok(self.sharing_keys(expr, value))

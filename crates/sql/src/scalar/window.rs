@@ -290,9 +290,9 @@ impl Binder<'_> {
         expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
     }
 
-    /// The value of an offset, which must be a constant. While describing, one that has parameters is NULL.
+    /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
-        match self.constant(offset)? {
+        match self.value_now(offset)? {
             None if offset.columns().is_empty() => Ok(Value::Null),
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.

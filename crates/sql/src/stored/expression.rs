@@ -382,7 +382,7 @@ impl Writer {
     }
 
     fn call(&mut self, call: &ast::Call) -> Result<()> {
-        let ast::Call { name, args, star, distinct, order_by, within_group, filter, over } = call;
+        let ast::Call { name, is_built_in: _, args, star, distinct, order_by, within_group, filter, over } = call;
         if call.aggregate_syntax().is_none() && over.is_none() {
             return self.function(name, args);
         }

@@ -123,7 +123,7 @@ impl Binder<'_> {
     /// Applies the edit, and sees to the rows that are now those of the partition `id`.
     fn take_in(&mut self, incoming: &Incoming, id: ObjectId, edit: &mut Edit) -> Result<()> {
         self.apply_edit(edit)?;
-        edit.violations.extend(self.rows_astray(&incoming.table, id)?);
+        self.rows_astray(&incoming.table, id, edit)?;
         if incoming.must_be_copied {
             let name = &incoming.table.name.name;
             let message =

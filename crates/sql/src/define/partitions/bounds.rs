@@ -38,7 +38,7 @@ impl Binder<'_> {
 
     fn constant_of(&mut self, value: Expr, column: &TableColumn) -> Result<Value> {
         let value = assign(value, column, "the partition bound")?;
-        self.constant(&value)?.ok_or_else(|| SqlError::unsupported("a partition bound that is not a constant"))
+        self.value_now(&value)?.ok_or_else(|| SqlError::unsupported("a partition bound that is not a constant"))
     }
 
     /// A range without a start or an end is open on that side.

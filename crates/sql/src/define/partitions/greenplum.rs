@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use expr::MAX_NAME_BYTES;
 use model::catalog::{
-    Bounds, Branch, CatalogChange, NamedPartition, QualifiedName, RangeBound, Relation, Strategy, Table, TableColumn,
+    Access, Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy, Table, TableColumn,
     changed_meanwhile,
 };
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
@@ -157,10 +157,18 @@ impl Binder<'_> {
         generated_name(parent, &number.to_string())
     }
 
-    /// As in Greenplum, it has its parent's owner and grants.
+    /// The partitions within a table or a branch, if any has a label or a name of Greenplum's kind.
+    pub(in crate::define) fn greenplum_partitions(&self, id: ObjectId) -> Vec<ObjectId> {
+        let within = self.catalog.descendants(id);
+        let mut partitions = within.iter().filter_map(|id| self.catalog.partition(*id));
+        if partitions.any(|it| it.label.is_some() || it.name.name.contains("_prt_")) { within } else { Vec::new() }
+    }
+
+    /// It has its parent's owner. It has no grants, since copies could outlive those that they were made from.
     fn create_child(&mut self, parent: &Parent, name: QualifiedName, label: Option<String>) -> Result<ObjectId> {
         let id = self.fresh_object();
-        let access = self.catalog.access(parent.id()).cloned().ok_or_else(changed_meanwhile)?;
+        let owner = self.catalog.access(parent.id()).ok_or_else(changed_meanwhile)?.owner;
+        let access = Access::new(ObjectClass::Relation, owner);
         self.change(CatalogChange::Create(Relation::Partition(Arc::new(parent.named(id, name, label))), access))?;
         Ok(id)
     }

@@ -26,7 +26,7 @@ use crate::binder::Binder;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
 use crate::syntax::Alteration;
-use crate::{Assertion, Reorganize, Statement, Write};
+use crate::{Assertion, Reorganize, Statement, Validation, Write};
 
 /// A partitioned table, or a branch of one: whatever has partitions directly in it.
 #[derive(Clone)]
@@ -47,6 +47,7 @@ struct Edit {
     change: Repartition,
     violations: Vec<(Query, SqlError)>,
     assertions: Vec<Assertion>,
+    validations: Vec<Validation>,
     moves: Option<Write>,
 }
 
@@ -191,12 +192,12 @@ impl Binder<'_> {
 
     fn reorganized(&mut self, tag: &'static str, mut edit: Edit) -> Result<Statement> {
         self.apply_edit(&mut edit)?;
-        let Edit { violations, assertions, moves, .. } = edit;
-        if violations.is_empty() && assertions.is_empty() && moves.is_none() {
+        let Edit { violations, assertions, validations, moves, .. } = edit;
+        if violations.is_empty() && assertions.is_empty() && validations.is_empty() && moves.is_none() {
             return Ok(self.defined(tag));
         }
         let changes = std::mem::take(&mut self.changes);
-        Ok(Statement::Reorganize(Box::new(Reorganize { tag, changes, violations, assertions, moves })))
+        Ok(Statement::Reorganize(Box::new(Reorganize { tag, changes, violations, assertions, validations, moves })))
     }
 
     /// Readies a parent to take a child with these bounds.

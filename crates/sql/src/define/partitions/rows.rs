@@ -10,17 +10,15 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use plan::partitions::{is_in_partition, is_within, negated};
 
-use super::Parent;
+use super::{Edit, Parent};
 use crate::binder::Binder;
 use crate::column_names::column_position;
 use crate::partitions::by_number;
-use crate::scalar::not;
-use crate::write::row_of;
 use crate::{Write, WriteVerb};
 
 impl Binder<'_> {
     /// Scans `source`, and returns its columns in the order in which `like` has those names.
-    fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
+    pub fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
         let (scan, row) = self.scan(source, None);
         let value =
             |column: &model::catalog::TableColumn| Ok(row.fields[column_position(source, &column.name)?].column);
@@ -33,11 +31,11 @@ impl Binder<'_> {
         source: &Arc<Table>,
         root: &Table,
         message: String,
-        condition: impl FnOnce(&mut Binder, &[Column]) -> Result<Expr>,
+        condition: impl FnOnce(&[Column]) -> Result<Expr>,
     ) -> Result<(Query, SqlError)> {
         let mut binder = self.for_stored_text();
         let (plan, values) = binder.scan_as(source, root)?;
-        let condition = condition(&mut binder, &values)?;
+        let condition = condition(&values)?;
         let plan = binder.filter(plan, condition)?;
         let count = binder.count_rows(plan);
         Ok((binder.finish(count)?, SqlError::new(SqlState::CHECK_VIOLATION, message)))
@@ -54,7 +52,7 @@ impl Binder<'_> {
         let name = &default.name.name;
         let message =
             format!("updated partition constraint for default partition \"{name}\" would be violated by some row");
-        let (query, error) = self.violation(&default, &parent.root, message, |_, values| {
+        let (query, error) = self.violation(&default, &parent.root, message, |values| {
             let key: Vec<_> =
                 parent.key.iter().map(|column| column.number).map(by_number(&parent.root, values)).collect();
             is_within(bounds, &key)
@@ -62,14 +60,15 @@ impl Binder<'_> {
         Ok((query, error.hint("Use ALTER TABLE ... SPLIT DEFAULT PARTITION, which moves those rows.")))
     }
 
-    /// The rows of `source` that the partition `id` may not hold, by its bounds or by a check that `source` lacked.
-    pub(super) fn rows_astray(&self, source: &Arc<Table>, id: ObjectId) -> Result<Vec<(Query, SqlError)>> {
+    /// Has the edit look for rows of `source` that the partition `id` may not hold,
+    /// by its bounds or by a check that `source` lacked.
+    pub(super) fn rows_astray(&self, source: &Arc<Table>, id: ObjectId, edit: &mut Edit) -> Result<()> {
         let root = self.partitioned_root(id).ok_or_else(changed_meanwhile)?;
         let name = &source.name.name;
         let message = format!("partition constraint of relation \"{name}\" is violated by some row");
-        let mut violations = vec![self.violation(source, &root, message, |_, values| {
+        edit.violations.push(self.violation(source, &root, message, |values| {
             is_in_partition(&root.partitioning, id, &by_number(&root, values)).map(negated)
-        })?];
+        })?);
         let is_numbered_alike = source
             .columns
             .iter()
@@ -82,21 +81,16 @@ impl Binder<'_> {
                 {
                     continue;
                 }
-                let message =
-                    format!("check constraint \"{}\" of relation \"{name}\" is violated by some row", check.name);
-                violations.push(self.violation(source, &root, message, |binder, values| {
-                    binder.check_condition(&root, &check.condition, row_of(&root, values)).map(not)
-                })?);
+                edit.validations.push(self.validation(source, &root, holder.id(), check));
             }
         }
-        Ok(violations)
+        Ok(())
     }
 
     pub(super) fn copy_rows(&self, source: &Arc<Table>, target: &Arc<Table>) -> Result<Write> {
         let mut binder = self.for_stored_text();
         let (plan, values) = binder.scan_as(source, target)?;
-        let (plan, _) =
-            binder.store_with_defaults(plan, target, values.into_iter().map(Expr::from).enumerate().collect())?;
+        let plan = binder.store_moved(plan, target, values.into_iter().map(Expr::from).collect())?;
         let count = binder.count_rows(plan);
         let query = binder.finish(count)?;
         let (table, targets) = (target.clone(), binder.targets);

@@ -182,6 +182,7 @@ impl Lowering<'_> {
     pub(super) fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
         let mut lowered = Call {
             name: builtin_name(&call.funcname)?,
+            is_built_in: matches!(strings(&call.funcname)?.as_slice(), [schema, _] if schema == "pg_catalog"),
             args: self.exprs(&call.args)?,
             star: call.agg_star,
             distinct: call.agg_distinct,
@@ -268,7 +269,7 @@ impl Lowering<'_> {
 }
 
 fn plain_call(name: &str, args: Vec<Expr>) -> Expr {
-    Expr::Call(Box::new(Call { name: name.to_owned(), args, ..Call::default() }))
+    Expr::Call(Box::new(Call { name: name.to_owned(), is_built_in: true, args, ..Call::default() }))
 }
 
 fn literal(constant: &raw::AConst) -> Result<Literal> {

@@ -28,7 +28,9 @@ pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
         (ObjectClass::Database, [database]) => Granted::Database(string(database)?),
         (ObjectClass::Database, _) => return Err(SqlError::unsupported("a privilege on several databases")),
     };
-    Ok(GrantCommand::OnObjects(granted, grant(statement, class)?))
+    // ON TABLE may name a sequence.
+    let also = if class == ObjectClass::Relation { Privileges::USAGE } else { Privileges::empty() };
+    Ok(GrantCommand::OnObjects(granted, grant(statement, class, also)?))
 }
 
 pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<GrantCommand> {
@@ -46,7 +48,7 @@ pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<
     if class == ObjectClass::Schema && !schemas.is_empty() {
         return Err(invalid_grant("cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS".into()));
     }
-    Ok(GrantCommand::ByDefault { creators, schemas, class, grant: grant(action, class)? })
+    Ok(GrantCommand::ByDefault { creators, schemas, class, grant: grant(action, class, Privileges::empty())? })
 }
 
 pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand> {
@@ -94,14 +96,15 @@ fn object_class(kind: ObjectType) -> Result<ObjectClass> {
     }
 }
 
-fn grant(statement: &raw::GrantStmt, class: ObjectClass) -> Result<Grant> {
+/// `also` may be named, beside the privileges of the class.
+fn grant(statement: &raw::GrantStmt, class: ObjectClass, also: Privileges) -> Result<Grant> {
     refuse(statement.grant_option, "GRANT OPTION")
         .map_err(|error| error.hint("Make the grantee a member of the role that owns the object."))?;
     refuse(statement.grantor.is_some(), "GRANTED BY")?;
     let privilege = |node| {
         let word = privilege_word(node)?;
         match Privileges::named(&word) {
-            Some(privilege) if class.privileges().contains(privilege) => Ok(privilege),
+            Some(privilege) if (class.privileges() | also).contains(privilege) => Ok(privilege),
             None => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
             _ => Err(invalid_grant(format!("invalid privilege type {} for {}", word.to_uppercase(), class.noun()))),
         }

@@ -267,6 +267,7 @@ impl Lowering<'_> {
         match self.expr(call)? {
             Expr::Call(call) if call.aggregate_syntax().is_none() => Ok(FromSource::Function {
                 name: call.name,
+                is_built_in: call.is_built_in,
                 args: call.args,
                 with_ordinality: function.ordinality,
                 definitions,

@@ -1,0 +1,151 @@
+//! Keeps an old snapshot's definitions apart from rights that were given for newer ones.
+//!
+//! Under REPEATABLE READ a statement has the definitions of its snapshot, and the rights of the latest commit. A view
+//! that was masked and only then granted must not be read unmasked. So a right that is newer than the snapshot counts
+//! only while all that it leads to is unchanged. Otherwise the transaction must begin again.
+//!
+//! Invariant: whatever an old snapshot lets a role do, some committed state has let it do, and none has since revoked.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use imbl::Vector;
+
+use super::{Access, Catalog, CatalogChange, Privileges, Relation, Routine, changed_meanwhile};
+use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
+
+/// The owner and grants that objects had when they were dropped, for as long as a snapshot can see those objects.
+///
+/// It is not stored. A process knows only of the commits that it has applied itself.
+#[derive(Clone, Default)]
+pub struct DroppedAccess(Vector<(CommitNumber, ObjectId, Access)>);
+
+impl DroppedAccess {
+    /// Notes a commit that led from `before` to `after`.
+    pub fn note(&mut self, commit: CommitNumber, before: &Catalog, changes: &[CatalogChange], after: &Catalog) {
+        use CatalogChange::{Drop, DropRoutine, DropSchema, ReplaceAccess};
+        if !changes.iter().any(|change| matches!(change, Drop(_) | DropRoutine(_) | DropSchema { .. })) {
+            return;
+        }
+        let is_gone = |object| after.access(object).is_none();
+        let is_temporary = |object| before.get(object).is_some_and(|relation| relation.name().is_temporary());
+        let replaced = changes.iter().filter_map(|change| match change {
+            ReplaceAccess { object, new, .. } => Some((*object, new)),
+            _ => None,
+        });
+        let replaced = replaced.filter(|(object, _)| before.access(*object).is_some());
+        let gone = before.accesses().chain(replaced).filter(|(object, _)| is_gone(*object) && !is_temporary(*object));
+        self.0.extend(gone.map(|(object, access)| (commit, object, access.clone())));
+    }
+
+    /// No snapshot is older than `horizon`.
+    pub fn forget_through(&mut self, horizon: CommitNumber) {
+        while self.0.front().is_some_and(|(commit, ..)| *commit <= horizon) {
+            self.0.pop_front();
+        }
+    }
+
+    fn last_of(&self, object: ObjectId) -> Option<&Access> {
+        self.0.iter().rev().find(|(_, dropped, _)| *dropped == object).map(|(.., access)| access)
+    }
+}
+
+/// How the catalog has moved on since a snapshot.
+pub struct Drift {
+    pub then: Catalog,
+    pub now: Catalog,
+    pub dropped: DroppedAccess,
+}
+
+impl Drift {
+    /// Takes a right that [`Catalog::with_rights_of`] gives, and fails unless it holds for the old definition.
+    pub fn check_right(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
+        if self.then.access(object).is_none() {
+            return Ok(());
+        }
+        if !self.privileges_now(role, object)?.intersects(any_of) && self.now.access(object).is_none() {
+            return Err(self.denied(object));
+        }
+        let mut is_new = !self.then.privileges(role, object).intersects(any_of);
+        if let Some(schema) = self.schema_of(object) {
+            let could_use = self.then.privileges(role, schema).contains(Privileges::USAGE);
+            let can_use = self.privileges_now(role, schema)?.contains(Privileges::USAGE);
+            if could_use && !can_use && self.now.access(schema).is_none() {
+                return Err(self.denied(schema));
+            }
+            is_new |= can_use && !could_use;
+        }
+        if is_new && self.has_changed(object) { Err(changed_meanwhile()) } else { Ok(()) }
+    }
+
+    /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had.
+    pub fn check_owner(&self, object: ObjectId) -> Result<()> {
+        let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
+        let has_gained = |on: ObjectId| !self.then.privileges(owner, on).contains(self.now.privileges(owner, on));
+        let has_new_rights = match self.then.get(object) {
+            _ if self.now.access(object).is_some_and(|access| access.owner != owner) => true,
+            Some(view) => view.references().any(has_gained),
+            None => {
+                let then = self.then.roles();
+                let now = self.now.roles();
+                let is_regranted = |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
+                then.get(owner) != now.get(owner)
+                    || !then.inherited_by(owner).is_superset(&now.inherited_by(owner))
+                    || self.then.accesses().filter(is_regranted).any(|(on, _)| has_gained(on))
+            }
+        };
+        if has_new_rights && self.has_changed(object) { Err(changed_meanwhile()) } else { Ok(()) }
+    }
+
+    /// For an object that is gone, they are those that it gave last.
+    fn privileges_now(&self, role: RoleId, object: ObjectId) -> Result<Privileges> {
+        match self.now.access(object).or_else(|| self.dropped.last_of(object)) {
+            Some(access) => Ok(self.now.privileges_under(role, access)),
+            None if self.now.roles().is_superuser(role) => Ok(Privileges::all()),
+            None => Err(changed_meanwhile()),
+        }
+    }
+
+    fn denied(&self, object: ObjectId) -> SqlError {
+        SqlError::denied(format!("permission denied for {}", self.then.describe(object)))
+    }
+
+    fn schema_of(&self, object: ObjectId) -> Option<ObjectId> {
+        let name = self.then.get(object).map(Relation::name).or_else(|| Some(&self.then.routine(object)?.name))?;
+        self.then.schema_id(&name.schema)
+    }
+
+    /// Whether the object, or anything that using it may reach, is defined otherwise now.
+    fn has_changed(&self, object: ObjectId) -> bool {
+        let mut pending = vec![object];
+        let mut seen = HashSet::new();
+        while let Some(id) = pending.pop() {
+            if self.then.routine(id).is_some() {
+                // A body is only text, and may name anything.
+                return self.has_anything_changed();
+            }
+            let Some(relation) = self.then.get(id).filter(|_| seen.insert(id)) else { continue };
+            if self.differs(relation) {
+                return true;
+            }
+            pending.extend(relation.as_partition().map(|partition| partition.table));
+            pending.extend(relation.references());
+            pending.extend(relation.query().into_iter().flat_map(|query| query.routines()));
+        }
+        false
+    }
+
+    fn has_anything_changed(&self) -> bool {
+        let is_replaced = |routine: &Arc<Routine>| self.now.routine(routine.id) != Some(routine);
+        let mut shared = self.then.relations().filter(|relation| !relation.name().is_temporary());
+        self.then.routines().any(is_replaced) || shared.any(|relation| self.differs(relation))
+    }
+
+    fn differs(&self, relation: &Relation) -> bool {
+        match (relation, self.now.get(relation.id())) {
+            (Relation::Table(then), Some(Relation::Table(now))) if Arc::ptr_eq(then, now) => false,
+            (Relation::Partition(then), Some(Relation::Partition(now))) if Arc::ptr_eq(then, now) => false,
+            (then, now) => now != Some(then),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What a session does for the protocol's portals, and for cursors whose rows may not have reached the client.
+//!
+//! As in PostgreSQL, a portal's query sees what had been written at its Bind. The portal ends with its transaction, or
+//! with a rollback to a savepoint that was made before it.
+//!
+//! Invariant: a cursor never goes on past rows that a failed statement took from it.
+
+use dispatch::{Field, Fields, ReadView};
+use model::{Result, SqlError, SqlState, Type, Value};
+use sql::{Fetch, Parsed, Statement};
+
+use super::{Outcome, Prepared, Session};
+use crate::copy_in::CopySource;
+
+/// What a portal keeps of the moment of its Bind.
+pub struct PortalStart {
+    /// `None` if it returns no rows.
+    pub fields: Option<Fields>,
+    /// For a query that has not begun.
+    view: Option<ReadView>,
+    transactions_ended: u64,
+    savepoints_before: u64,
+}
+
+impl PortalStart {
+    /// The client will decode the rows by the description that it was given.
+    pub fn check_result_type(&self, fields: &Fields) -> Result<()> {
+        check_result_type(self.fields.as_ref(), Some(fields))
+    }
+}
+
+pub(super) fn check_result_type(described: Option<&Fields>, actual: Option<&Fields>) -> Result<()> {
+    let is_same = |(old, new): (&Field, &Field)| {
+        old.name == new.name && old.ty.oid() == new.ty.oid() && old.row_type == new.row_type
+    };
+    match (described, actual) {
+        (None, None) => Ok(()),
+        (Some(old), Some(new)) if old.len() == new.len() && old.iter().zip(new).all(is_same) => Ok(()),
+        _ => Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")),
+    }
+}
+
+impl Session {
+    /// The protocol's Bind. Its parameters are to be read after this, which puts every earlier `set_config` in force.
+    pub async fn begin_portal(&mut self, prepared: &Prepared) -> Result<PortalStart> {
+        self.adopt_assignments().await?;
+        let mut view = None;
+        if let Some(query) = prepared.statement.as_ref().filter(|parsed| parsed.is_query()) {
+            self.arm();
+            self.begin_statement(None)?;
+            view = Some(self.guard().run(self.view_for(query)).await?);
+        }
+        let fields = match prepared.statement.as_ref().and_then(Parsed::as_session_statement) {
+            // The cursor may have been declared since the FETCH was prepared.
+            Some(fetch @ Statement::Fetch(_)) => self.fields_of(&fetch),
+            _ => prepared.fields.clone(),
+        };
+        let transactions_ended = self.transactions_ended;
+        Ok(PortalStart { fields, view, transactions_ended, savepoints_before: self.savepoints_made })
+    }
+
+    /// A portal's first Execute.
+    pub async fn execute_portal(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        start: &mut PortalStart,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
+        self.portal_view = start.view.take();
+        self.execute(parsed, parameters, client).await
+    }
+
+    /// A later Execute, for more of its rows.
+    pub fn resume_portal(&mut self, parsed: &Parsed) {
+        self.arm();
+        if let Some(Statement::Fetch(Fetch { cursor, .. })) = parsed.as_session_statement() {
+            self.fetching = Some(cursor);
+        }
+    }
+
+    /// Returns the test of whether a portal is still open. Every portal must be put to it, after each message.
+    pub fn open_portals(&mut self) -> impl Fn(&PortalStart) -> bool + use<> {
+        let transactions_ended = self.transactions_ended;
+        let rolled_back_to = self.rolled_back_to.take().unwrap_or(u64::MAX);
+        move |portal| portal.transactions_ended == transactions_ended && portal.savepoints_before < rolled_back_to
+    }
+
+    /// The rows that were asked for have been passed on.
+    pub fn note_delivered(&mut self) {
+        self.fetching = None;
+    }
+
+    pub(super) fn fail_fetch(&mut self) {
+        if let Some(cursor) = self.fetching.take().and_then(|name| self.cursors.get_mut(&name)) {
+            cursor.has_failed = true;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Gives the dates and times that are written in a prepared statement the values that they had when it was prepared.
+//!
+//! A prepared statement is bound again each time that it runs. If reading a quoted literal needs the time zone, the order
+//! of a date's parts or the clock, `expr` leaves a cast of the untyped text. Those casts are evaluated here, as of
+//! PREPARE. The literals in the body of an inlined function are not the statement's, and are left alone.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use expr::{Context, Expr};
+use model::{Result, Type, Value};
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+use crate::syntax::ast;
+
+#[derive(Default)]
+pub(crate) struct PreparedLiterals {
+    /// Set if the statement was prepared.
+    pub context: Option<Arc<Context>>,
+    /// The statement's own literals that might be read otherwise now.
+    texts: HashSet<String>,
+}
+
+fn may_mention_present(text: &str) -> bool {
+    let mut words = text.split(|c: char| !c.is_ascii_alphabetic());
+    words.any(|word| ["now", "today", "tomorrow", "yesterday"].iter().any(|it| it.eq_ignore_ascii_case(word)))
+}
+
+impl PreparedLiterals {
+    pub fn read(&self, expr: &mut Expr) -> Result<()> {
+        let Some(context) = self.context.as_ref().filter(|_| !self.texts.is_empty()) else { return Ok(()) };
+        let mut outcome = Ok(());
+        expr.replace(&mut |part| {
+            let Expr::Cast { input, to, .. } = part else { return None };
+            let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
+            let element = to.element().unwrap_or(*to);
+            let is_moment = matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
+            if !is_moment || !self.texts.contains(text) {
+                return None;
+            }
+            let value = expr::evaluate_constant(part, context).map_err(|error| outcome = Err(error)).ok()?;
+            Some(Expr::Literal(value, *to))
+        });
+        outcome
+    }
+
+    pub fn read_in_plan(&self, plan: &mut Logical) -> Result<()> {
+        let mut outcome = Ok(());
+        if !self.texts.is_empty() {
+            plan.visit_mut(&mut |node| {
+                if outcome.is_ok() {
+                    outcome = node.exprs_mut().into_iter().try_for_each(|expr| self.read(expr));
+                }
+            });
+        }
+        outcome
+    }
+}
+
+impl Binder<'_> {
+    pub fn note_prepared_literal(&mut self, node: &ast::Expr) {
+        let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return };
+        let Some(then) = &self.prepared_literals.context else { return };
+        let now = self.environment.context();
+        let has_other_settings = then.time_zone != now.time_zone || then.is_day_first != now.is_day_first;
+        if self.calls.inlining.is_empty() && (has_other_settings || may_mention_present(text)) {
+            self.prepared_literals.texts.insert(text.clone());
+        }
+    }
+}
