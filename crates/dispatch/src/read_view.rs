@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange, Drift};
-use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
+use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
+use model::{
+    CommitNumber, ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
@@ -61,6 +63,12 @@ pub struct ReadView {
 }
 
 impl ReadView {
+    /// Whether a role may be shown a table's values, in statistics or in a message.
+    pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
+        self.catalog.privileges(role, table).contains(Privileges::SELECT)
+            && self.drift.as_ref().is_none_or(|drift| drift.check_right(role, table, Privileges::SELECT).is_ok())
+    }
+
     /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
     pub fn next_statement(&self) -> StatementNumber {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)

@@ -232,10 +232,8 @@ impl Conversation {
             .fields
             .as_ref()
             .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
-        self.portals.insert(
-            name,
-            Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory },
-        );
+        self.portals
+            .insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory });
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
     }
@@ -270,9 +268,11 @@ impl Conversation {
         };
         self.session.show_executing(&portal.prepared);
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
-            Progress::NotStarted => self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?,
+            Progress::NotStarted => {
+                self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?
+            }
             Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
-                self.session.resume_portal(statement);
+                self.session.resume_portal(statement).await?;
                 Outcome::Rows(*rows, tag)
             }
             _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),

@@ -17,6 +17,8 @@ pub struct Reply {
     pub rows: Option<Rows>,
     /// The rows that it returned or wrote.
     pub count: u64,
+    /// Whether the rows are a RETURNING list.
+    pub is_of_write: bool,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
 }

@@ -429,7 +429,14 @@ impl Binder<'_> {
         let (plan, values) = self.project(plan, table.columns.iter().map(|column| column.name.as_str()).zip(row))?;
         self.note_new_values(table, |_| true);
         let checks = Self::null_checks(table, &values);
-        Ok(Logical::Insert { input: Box::new(plan), table: table.clone(), values, checks, replaces: None, export: None })
+        Ok(Logical::Insert {
+            input: Box::new(plan),
+            table: table.clone(),
+            values,
+            checks,
+            replaces: None,
+            export: None,
+        })
     }
 
     fn null_checks(table: &Table, values: &[Column]) -> Vec<Check> {

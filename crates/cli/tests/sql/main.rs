@@ -19,6 +19,7 @@ mod probes;
 mod protocol;
 mod reclamation;
 mod replanning;
+mod rights;
 mod rules;
 mod scripts;
 mod sqllogictest;

@@ -79,6 +79,21 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![execute("p", 3), execute("p", 3), SYNC],
         vec![query("COMMIT")],
         vec![execute("p", 1), SYNC],
+        // A portal that is older than a savepoint outlives it, and sees nothing that was written after its Bind.
+        vec![query("BEGIN")],
+        vec![parse("", "SELECT n FROM t ORDER BY n", &[]), bind("old", "", 0, &[]), SYNC],
+        vec![query("SAVEPOINT a; DELETE FROM t WHERE n > 1")],
+        vec![execute("old", 2), parse("", "TABLE t", &[]), bind("new", "", 0, &[]), SYNC],
+        vec![query("ROLLBACK TO a")],
+        vec![execute("old", 0), SYNC],
+        vec![execute("new", 0), SYNC],
+        vec![query("ROLLBACK")],
+        // A prepared FETCH has the columns of whichever cursor has that name now.
+        vec![query("BEGIN; DECLARE c CURSOR FOR SELECT 1 AS a")],
+        vec![parse("next", "FETCH c", &[]), bind("", "next", 0, &[]), describe('P', ""), execute("", 0), SYNC],
+        vec![query("CLOSE c; DECLARE c CURSOR FOR SELECT 'x' AS b, 2 AS c")],
+        vec![bind("", "next", 0, &[]), describe('P', ""), execute("", 0), SYNC],
+        vec![query("COMMIT")],
         // COPY's rows may be cut anywhere, and it is all or nothing.
         vec![query("COPY t FROM STDIN WITH (FORMAT csv)")],
         vec![data("6,\"a,\n"), data("b\"\n7"), data(",\n"), COPY_DONE],
@@ -150,4 +165,31 @@ async fn a_session_that_idles_in_a_transaction_is_ended_as_postgresql_ends_it() 
     let ours = tokio::time::timeout(Duration::from_secs(120), transcript(cluster.port())).await.expect("an end");
     assert_eq!(ours, transcript(postgres.port()).await);
     assert_eq!(ours.iter().filter(|reply| matches!(reply, Reply::Error { code, .. } if code == "25P03")).count(), 2);
+}
+
+/// The answers are PostgreSQL's. It is no script, since there another session's DDL has PostgreSQL read the literals anew.
+#[tokio::test]
+async fn a_prepared_statement_keeps_the_dates_that_it_was_prepared_with() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let prepare = "CREATE TABLE t (id int, day date, at timestamptz) PARTITION BY RANGE (day);
+        CREATE TABLE january PARTITION OF t FOR VALUES FROM ('2025-01-01') TO ('2025-02-01');
+        CREATE TABLE february PARTITION OF t FOR VALUES FROM ('2025-02-01') TO ('2025-03-01');
+        CREATE FUNCTION same(date) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        PREPARE several AS INSERT INTO t VALUES (1, '01/02/2025', '2025-01-01 00:00'), (2, '02/01/2025', NULL);
+        PREPARE selected AS INSERT INTO t SELECT 3, '01/02/2025', '2025-01-01 00:00';
+        PREPARE changed AS UPDATE t SET at = '2025-06-01 12:00' WHERE day = '01/02/2025' AND id = 3;
+        PREPARE listed AS SELECT count(*) FROM t WHERE day IN ('01/02/2025', '01/03/2025') AND day = ANY ('{01/02/2025}');
+        PREPARE passed(date) AS SELECT same('01/02/2025'), '01/02/2025'::text::date, (SELECT date '01/02/2025'), $1;
+        PREPARE clock AS SELECT timestamptz 'now' < now()";
+    session.run(prepare).await;
+    session.run("SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Asia/Tokyo'").await;
+    session.run("EXECUTE several; EXECUTE selected; EXECUTE changed").await;
+    assert_eq!(
+        session.rows("SELECT day, at FROM t WHERE id <> 2 ORDER BY id").await,
+        ["2025-01-02|2025-01-01 09:00:00+09", "2025-01-02|2025-06-01 21:00:00+09"]
+    );
+    assert_eq!(session.value("EXECUTE listed").await, "2");
+    assert_eq!(session.rows("EXECUTE passed('01/02/2025')").await, ["2025-01-02|2025-02-01|2025-01-02|2025-02-01"]);
+    assert_eq!(session.value("EXECUTE clock").await, "t");
 }

@@ -88,7 +88,8 @@ impl Drift {
             None => {
                 let then = self.then.roles();
                 let now = self.now.roles();
-                let is_regranted = |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
+                let is_regranted =
+                    |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
                 then.get(owner) != now.get(owner)
                     || !then.inherited_by(owner).is_superset(&now.inherited_by(owner))
                     || self.then.accesses().filter(is_regranted).any(|(on, _)| has_gained(on))

@@ -9,6 +9,7 @@ pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
     /// How many rows the statement gave in all.
     pub count: u64,
+    pub is_of_write: bool,
     source: Source,
 }
 
@@ -21,14 +22,14 @@ enum Source {
 impl Cursor {
     pub fn of_row(row: Vec<(String, Value, Type)>) -> Self {
         let (columns, values) = row.into_iter().map(|(name, value, ty)| ((name, ty), value)).unzip();
-        Self { columns, count: 1, source: Source::Row(Some(values)) }
+        Self { columns, count: 1, is_of_write: false, source: Source::Row(Some(values)) }
     }
 
     pub fn of_reply(reply: Reply) -> Result<Self> {
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
         let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
-        Ok(Self { columns, count: reply.count, source: Source::Rows(Box::new(rows)) })
+        Ok(Self { columns, count: reply.count, is_of_write: reply.is_of_write, source: Source::Rows(Box::new(rows)) })
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<(String, Value, Type)>>> {

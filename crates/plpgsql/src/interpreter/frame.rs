@@ -24,6 +24,8 @@ pub(super) struct Slot {
     /// The query of a bound cursor.
     pub query: Option<Parsed>,
     pub cursor: Option<Cursor>,
+    /// How many blocks with handlers had been entered when the cursor was opened.
+    pub subtransactions_before: u64,
     /// What its value takes.
     pub bytes: usize,
 }

@@ -34,6 +34,11 @@ struct Interpreter<'a> {
     row_count: u64,
     /// The errors whose handlers are running, outermost first.
     handling: Vec<Exception>,
+    subtransactions_begun: u64,
+    /// How many FOR loops over the rows of a write are running.
+    loops_over_writes: usize,
+    /// Why RETURN's value could not be cast. As in PostgreSQL, the routine's own handlers do not see that.
+    failed_return: Option<SqlError>,
 }
 
 /// How a statement ended, if it did not fail.
@@ -66,8 +71,18 @@ pub fn call<'a>(
         let variables = Arc::new(Variables { on_conflict: compiled.program.on_conflict, ..Variables::default() });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
         let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
-        let mut interpreter =
-            Interpreter { host, callee, frame, found: 0, outputs: Vec::new(), row_count: 0, handling: Vec::new() };
+        let mut interpreter = Interpreter {
+            host,
+            callee,
+            frame,
+            found: 0,
+            outputs: Vec::new(),
+            row_count: 0,
+            handling: Vec::new(),
+            subtransactions_begun: 0,
+            loops_over_writes: 0,
+            failed_return: None,
+        };
         if !(routine.is_strict && arguments.iter().any(Value::is_null)) {
             interpreter.declare_parameters(arguments)?;
             interpreter.block(&compiled.program.block).await.map_err(|exception| exception.error)?;
@@ -102,6 +117,7 @@ impl Interpreter<'_> {
     fn finish(&mut self) -> Result<()> {
         let routine = &self.callee.routine;
         match (routine.returns, self.callee.columns.as_slice()) {
+            _ if let Some(error) = self.failed_return.take() => Err(error),
             _ if routine.returns_set || !self.frame.returned.is_empty() || routine.language == Language::Sql => Ok(()),
             (Returns::Outputs, _) => self.return_outputs(),
             (_, [(_, Type::Void)]) => self.frame.return_row(vec![Value::Text(String::new())]),

@@ -30,11 +30,15 @@ impl Interpreter<'_> {
             }
             Statement::Return(returned) => {
                 if let Some(returned) = returned {
-                    self.return_value(returned).await?;
+                    let row = self.returned_row(returned).await?;
+                    self.failed_return = self.return_converted(row).await.err();
                 }
                 return Ok(Flow::Return);
             }
-            Statement::ReturnNext(Some(returned)) => self.return_value(returned).await?,
+            Statement::ReturnNext(Some(returned)) => {
+                let row = self.returned_row(returned).await?;
+                self.return_converted(row).await?;
+            }
             Statement::ReturnNext(None) => self.return_outputs()?,
             Statement::ReturnQuery(source) => {
                 let cursor = self.open(source, u64::MAX).await?;
@@ -84,6 +88,7 @@ impl Interpreter<'_> {
                     None => self.open_bound(cursor).await?,
                 };
                 self.frame.slots[position].cursor = Some(rows);
+                self.frame.slots[position].subtransactions_before = self.subtransactions_begun;
             }
             Statement::Fetch { cursor, targets } => {
                 let rows = self.open_cursor(cursor)?.as_mut().expect("the cursor is open");
@@ -92,6 +97,10 @@ impl Interpreter<'_> {
                 self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
             }
             Statement::Close(cursor) => *self.open_cursor(cursor)? = None,
+            Statement::EndTransaction { .. } if self.loops_over_writes > 0 => {
+                let message = "cannot perform transaction commands inside a cursor loop that is not read-only";
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
             Statement::EndTransaction { commits } => {
                 self.host.end_transaction(*commits).await?;
                 self.frame.slots.iter_mut().for_each(|slot| slot.cursor = None);
@@ -128,19 +137,21 @@ impl Interpreter<'_> {
         self.assign(target, (expr::array_value(ty, &elements), ty)).await
     }
 
-    async fn return_value(&mut self, Returned { value, name }: &Returned) -> Result<()> {
+    async fn returned_row(&mut self, Returned { value, name }: &Returned) -> Result<Row> {
         let row = match name.as_ref().and_then(|name| self.frame.record(name)) {
             Some(record) => {
                 let fields = self.frame.variables.fields(record)?.iter().map(|(_, field)| literal_of(field));
                 fields.map(|(value, ty)| (String::new(), value, ty)).collect()
             }
             None => match (self.value(value).await?, self.callee.routine.returns) {
-                ((Value::Null, _), _) => return self.frame.return_row(vec![Value::Null; self.callee.columns.len()]),
+                ((Value::Null, _), _) => {
+                    self.callee.columns.iter().map(|(_, ty)| (String::new(), Value::Null, *ty)).collect()
+                }
                 (_, Returns::Row(_)) => return Err(SqlError::unsupported("returning a row that is not in a variable")),
                 ((value, ty), _) => vec![(String::new(), value, ty)],
             },
         };
-        self.return_converted(row).await
+        Ok(row)
     }
 
     async fn return_rows(&mut self, mut cursor: Cursor, most: usize) -> Result<()> {

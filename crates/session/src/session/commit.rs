@@ -63,6 +63,15 @@ impl Session {
                 return Err(error);
             }
         }
+        if self.changes_roles() {
+            if !self.routines.is_running() {
+                self.arm();
+            }
+            if let Err(error) = self.guard().run(Box::pin(self.rebase_role_changes())).await {
+                self.roll_back();
+                return Err(error);
+            }
+        }
         // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
         let may_commit = async {
             self.advisory.check_are_held()?;

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use dispatch::{Delivery, Field, Fields, ReadView, Rows};
-use model::catalog::Privileges;
 use model::{Result, Rule, RuleSet, SqlError, Type};
 use plan::logical::{Logical, Query};
 use planner::{NodeActuals, Planned};
@@ -43,7 +42,7 @@ impl Session {
         let mut may_read = true;
         query.root.visit(&mut |node| {
             if let Logical::Scan(scan) = node {
-                may_read &= view.catalog.privileges(self.current_role(), scan.table.id).contains(Privileges::SELECT);
+                may_read &= view.may_read(self.current_role(), scan.table.id);
             }
         });
         may_read

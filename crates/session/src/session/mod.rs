@@ -11,6 +11,7 @@
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys` | checks unique keys once rows have been written |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
+//! | `roles` | brings changes to roles up to date before they commit |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
@@ -25,6 +26,7 @@ mod keys;
 mod portals;
 mod reorganize;
 mod reshape;
+mod roles;
 mod routines;
 mod statements;
 

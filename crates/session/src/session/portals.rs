@@ -71,12 +71,15 @@ impl Session {
         self.execute(parsed, parameters, client).await
     }
 
-    /// A later Execute, for more of its rows.
-    pub fn resume_portal(&mut self, parsed: &Parsed) {
+    /// A later Execute, for more of its rows. They are spelled by the settings of this moment.
+    pub async fn resume_portal(&mut self, parsed: &Parsed) -> Result<()> {
+        self.adopt_assignments().await?;
+        self.context = self.next_context();
         self.arm();
         if let Some(Statement::Fetch(Fetch { cursor, .. })) = parsed.as_session_statement() {
             self.fetching = Some(cursor);
         }
+        Ok(())
     }
 
     /// Returns the test of whether a portal is still open. Every portal must be put to it, after each message.

@@ -159,7 +159,7 @@ impl Session {
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
-        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, output_arguments })
+        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, is_of_write: false, output_arguments })
     }
 
     pub(super) async fn call_for_client(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
@@ -321,6 +321,7 @@ impl Session {
     }
 
     async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
+        let is_of_write = matches!(outcome, Outcome::Rows(_, Tag::Counted("INSERT" | "UPDATE" | "DELETE")));
         let mut rows = match outcome {
             Outcome::Rows(rows, _) => rows,
             Outcome::CopyOut(..) => return Err(no_client()),
@@ -340,7 +341,7 @@ impl Session {
                 spool.push(batch)?;
             }
         }
-        Ok(Reply { rows: Some(Rows::finished(rows.fields.clone(), spool)), count, ..Reply::default() })
+        Ok(Reply { rows: Some(Rows::finished(rows.fields.clone(), spool)), count, is_of_write, ..Reply::default() })
     }
 }
 

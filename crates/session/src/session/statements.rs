@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dispatch::{
     Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
 };
-use model::catalog::{CatalogChange, Distribution, Privileges, Table};
+use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
@@ -210,8 +210,7 @@ impl Session {
     pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
-        let may_read = |table| view.catalog.privileges(self.current_role(), table).contains(Privileges::SELECT);
-        let may_see_keys = targets.iter().all(|target| may_read(target.table.id));
+        let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
@@ -312,7 +311,8 @@ impl Session {
         let _memory = self.memory.require(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended);
         let savepoints_before = self.savepoints_made;
-        self.cursors.insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
+        self.cursors
+            .insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
         done("DECLARE CURSOR")
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use expr::system::Request;
-use model::catalog::{Privileges, Table, TableColumn};
+use model::catalog::{Table, TableColumn};
 use model::statistics::ColumnStatistics;
 use model::{Type, Value};
 use system::{Module, NULL, any_array, array, relation};
@@ -58,7 +58,7 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
         if is_wanted(SCHEMA, &table.name.schema)
             && is_wanted(TABLE, &table.name.name)
             && (!table.name.is_temporary() || table.name.schema == own_temp_schema)
-            && view.catalog.privileges(live.watcher.role, table.id).contains(Privileges::SELECT)
+            && view.may_read(live.watcher.role, table.id)
             && let Some(statistics) = live.dispatcher.statistics.of(table, view).await
             && statistics.rows > 0.0
         {

@@ -126,7 +126,9 @@ impl Binder<'_> {
             return Ok(());
         }
         for partition in self.greenplum_partitions(table) {
-            let Some(access) = self.catalog.access(partition).filter(|access| access.grants.is_some()) else { continue };
+            let Some(access) = self.catalog.access(partition).filter(|access| access.grants.is_some()) else {
+                continue;
+            };
             let grantees = edit.grantees.iter().copied().filter(|grantee| *grantee != access.owner).collect();
             if self.catalog.owns(self.user(), partition) {
                 self.edit_grants(partition, &Edit { grantees, ..*edit })?;

@@ -158,7 +158,8 @@ impl Binder<'_> {
 
     /// One for each CHECK that the rows are not known to pass: it is new, or looks at a column that is computed anew.
     fn validations(&self, old: &Table, new: &Arc<Table>, rows: &RowChanges) -> Vec<Validation> {
-        let sees_new_values = |check: &CheckConstraint| rows.computed.keys().any(|it| check.condition.checks_column(*it));
+        let sees_new_values =
+            |check: &CheckConstraint| rows.computed.keys().any(|it| check.condition.checks_column(*it));
         let was_valid = |check: &CheckConstraint| old.checks.iter().any(|it| it.id == check.id && !it.is_unvalidated);
         let is_due = |check: &&CheckConstraint| !check.is_unvalidated && (sees_new_values(check) || !was_valid(check));
         let mut validations: Vec<_> =

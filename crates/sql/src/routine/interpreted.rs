@@ -149,7 +149,7 @@ impl Binder<'_> {
         if let Some(result) = self.calls.results.pop() {
             return Ok(result);
         }
-        if self.calls.pending.is_none() && !self.is_describing() {
+        if self.calls.pending.is_none() && !self.is_describing() && !self.is_only_checked {
             let Call { callee, arguments, is_made_once, .. } = call;
             let (callee, arguments) = (callee.clone(), arguments.clone());
             let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };

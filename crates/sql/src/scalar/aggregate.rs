@@ -228,7 +228,8 @@ impl Request<'_, '_> {
     fn percentiles(&mut self, name: &str, fractions: Expr, mut key: SortKey) -> Result<Expr> {
         let constant = if fractions.is_volatile() { None } else { self.binder.constant(&fractions)? };
         // Only the type matters in a plan that will not run, and there no user's function is called for the fractions.
-        let is_unknown = constant.is_none() && fractions.columns().is_empty() && !fractions.is_volatile();
+        let has_no_value = constant.as_ref().is_none_or(|value| value.is_null() && self.binder.calls.has_any);
+        let is_unknown = has_no_value && fractions.columns().is_empty() && !fractions.is_volatile();
         let stand_in = || expr::array_value(fractions.ty(), &[Value::Null]);
         let constant = if is_unknown && !self.binder.will_run() { Some(stand_in()) } else { constant };
         let Some(Value::Bytes(bytes)) = constant else {

@@ -77,7 +77,11 @@ impl Binder<'_> {
             ) if let Ok(digits) = digits.parse::<u8>() => {
                 round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
-            _ if !call.is_built_in && let Some(value) = self.user_function(name, &call.args)? => Ok(value),
+            _ if !call.is_built_in
+                && let Some(value) = self.user_function(name, &call.args)? =>
+            {
+                Ok(value)
+            }
             _ => {
                 let args = self.arguments(name, &call.args)?;
                 self.scalar_function(name, args)

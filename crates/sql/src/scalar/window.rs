@@ -296,7 +296,7 @@ impl Binder<'_> {
             None if offset.columns().is_empty() => Ok(Value::Null),
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.
-            Some(Value::Null) if self.is_describing() && self.calls.has_any => Ok(Value::Null),
+            Some(Value::Null) if !self.will_run() && self.calls.has_any => Ok(Value::Null),
             Some(Value::Null) => {
                 Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
             }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use expr::MAX_NAME_BYTES;
 use model::catalog::{
-    Access, Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy, Table, TableColumn,
-    changed_meanwhile,
+    Access, Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy,
+    Table, TableColumn, changed_meanwhile,
 };
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 

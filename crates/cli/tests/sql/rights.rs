@@ -1,0 +1,195 @@
+//! What a role may do where several sessions, or Greenplum's statements, are involved.
+
+use testbed::{Cluster, Postgres, Session, Wire, difference};
+
+use crate::LEDGERLINE;
+
+/// A superuser's session, and one of `ann`.
+async fn admin_and_ann() -> (Cluster, Session, Session) {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let admin = cluster.connect().await;
+    admin.run("CREATE USER ann; GRANT ALL ON SCHEMA public TO ann").await;
+    let ann = cluster.connect_at("h1").await;
+    ann.run("SET SESSION AUTHORIZATION ann").await;
+    (cluster, admin, ann)
+}
+
+async fn state_of(session: &Session, sql: &str) -> String {
+    session.error(sql).await[..5].to_owned()
+}
+
+#[tokio::test]
+async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
+    const GRANTS: [&str; 14] = [
+        "TRIGGER ON t",
+        "SELECT ON t",
+        "INSERT ON t",
+        "UPDATE ON t",
+        "DELETE ON t",
+        "TRUNCATE ON t",
+        "SELECT, INSERT, UPDATE ON t",
+        "ALL ON t",
+        "ALL ON part",
+        "SELECT ON v, m",
+        "USAGE ON s",
+        "UPDATE ON s",
+        "EXECUTE ON FUNCTION f",
+        "CREATE ON SCHEMA public",
+    ];
+    const STATEMENTS: [&str; 30] = [
+        "TABLE t",
+        "TABLE part",
+        "TABLE v",
+        "TABLE m",
+        "SELECT * FROM t FOR UPDATE",
+        "INSERT INTO t VALUES (2, 2)",
+        "INSERT INTO part VALUES (2, 2)",
+        "INSERT INTO t VALUES (2, 2) RETURNING n",
+        "INSERT INTO t VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = 3",
+        "UPDATE t SET n = 2",
+        "UPDATE t SET n = n + 1",
+        "DELETE FROM t",
+        "DELETE FROM t WHERE n = 1",
+        "MERGE INTO t USING (SELECT 1 AS k) u ON id = k WHEN MATCHED THEN UPDATE SET n = 2",
+        "TRUNCATE t",
+        "LOCK t",
+        "REFRESH MATERIALIZED VIEW m",
+        "ALTER TABLE t ADD COLUMN c int",
+        "DROP VIEW v",
+        "SELECT nextval('s') > 0",
+        "SELECT setval('s', 5)",
+        "SELECT f(1)",
+        "CREATE TABLE made (LIKE t)",
+        "CREATE TEMP TABLE made AS TABLE t",
+        "CREATE VIEW made AS TABLE t",
+        "ALTER TABLE own ADD CHECK (f(n) > 0)",
+        "ALTER TABLE own ADD UNIQUE (n)",
+        "ALTER TABLE own ADD COLUMN c serial",
+        "ALTER TABLE own RENAME TO made",
+        "GRANT USAGE ON own TO PUBLIC",
+    ];
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
+    let mut differences = Vec::new();
+    let mut compare = async |grant: &str, sql: &str| {
+        let (expected, got) = tokio::join!(reference.query(sql), ours.query(sql));
+        differences.extend(difference(sql, &expected, &got).map(|problem| format!("with {grant}, {sql}: {problem}")));
+    };
+    let setup = "CREATE ROLE ann; CREATE SEQUENCE s;
+        CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9); INSERT INTO t VALUES (1, 1);
+        CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t;
+        CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'; REVOKE ALL ON FUNCTION f FROM PUBLIC;
+        CREATE TABLE own AS SELECT 1 AS n; ALTER TABLE own OWNER TO ann";
+    compare("nothing", setup).await;
+    for grant in GRANTS {
+        compare(grant, &format!("BEGIN; GRANT {grant} TO ann; SET LOCAL ROLE ann; SAVEPOINT before")).await;
+        for statement in STATEMENTS {
+            compare(grant, statement).await;
+            compare(grant, "ROLLBACK TO before").await;
+        }
+        compare(grant, "ROLLBACK").await;
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn a_tables_checks_run_as_its_owner_whoever_alters_it() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run(
+        "CREATE FUNCTION is_good(bigint) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$
+            BEGIN PERFORM set_config('app.mark', 'hers', false); RETURN current_user = 'ann' AND $1 < 100; END $$;
+        CREATE TABLE t (id int, n int CHECK (is_good(n)), m int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t (CHECK (is_good(m))) FOR VALUES FROM (0) TO (10);
+        INSERT INTO t VALUES (1, 1, 1), (7, 1, 1);
+        CREATE TABLE u AS SELECT 1 AS n; ALTER TABLE u ADD CONSTRAINT late CHECK (is_good(n)) NOT VALID",
+    )
+    .await;
+    admin.run("SET app.mark = 'clean'").await;
+    admin.run("CREATE TABLE high (m int, n int, id int); INSERT INTO high VALUES (1, 1, 11)").await;
+    for statement in [
+        "ALTER TABLE u VALIDATE CONSTRAINT late",
+        "ALTER TABLE t ATTACH PARTITION high FOR VALUES FROM (10) TO (20)",
+        "ALTER TABLE t SPLIT PARTITION FOR (1) AT (5)",
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t ALTER m TYPE bigint",
+    ] {
+        admin.run(statement).await;
+        assert_eq!(admin.value("SHOW app.mark").await, "clean", "{statement}");
+    }
+    for column in ["n", "m"] {
+        assert_eq!(state_of(&admin, &format!("ALTER TABLE t ALTER {column} TYPE int USING 100")).await, "23514");
+    }
+    assert_eq!(admin.value("SELECT sum(n + m) FROM t").await, "6");
+}
+
+#[tokio::test]
+async fn greenplums_partitions_follow_a_revoke_and_a_new_owner_of_their_table() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run("CREATE TABLE sale (day int) PARTITION BY RANGE (day) (START (0) END (20) EVERY (10))").await;
+    admin.run("ALTER TABLE sale OWNER TO ledgerline").await;
+    assert_eq!(state_of(&ann, "TABLE sale_1_prt_1").await, "42501");
+
+    admin.run("GRANT SELECT ON sale, sale_1_prt_1 TO ann").await;
+    admin.run("ALTER TABLE sale SPLIT PARTITION FOR (15) AT (15) INTO (PARTITION a, PARTITION b)").await;
+    admin.run("ALTER TABLE sale DETACH PARTITION sale_1_prt_a").await;
+    ann.run("TABLE sale_1_prt_1").await;
+    admin.run("REVOKE SELECT ON sale FROM ann").await;
+    for partition in ["sale_1_prt_1", "sale_1_prt_a", "sale_1_prt_b"] {
+        assert_eq!(state_of(&ann, &format!("TABLE {partition}")).await, "42501");
+    }
+}
+
+#[tokio::test]
+async fn a_new_right_reaches_an_old_snapshot_only_where_nothing_behind_it_has_changed() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE ROLE analysts; CREATE TABLE staff AS SELECT 987654 AS salary; CREATE TABLE same AS SELECT 1 AS n;
+            CREATE VIEW masked AS TABLE staff; CREATE VIEW above AS TABLE masked;
+            CREATE VIEW for_group AS TABLE staff; GRANT SELECT ON for_group TO analysts;
+            CREATE FUNCTION mask(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
+            CREATE VIEW by_function AS SELECT mask(salary) FROM staff;
+            CREATE SCHEMA closed; CREATE VIEW closed.v AS TABLE staff; GRANT SELECT ON closed.v TO ann;
+            CREATE TABLE at_once AS TABLE staff; GRANT SELECT ON at_once TO ann",
+        )
+        .await;
+    ann.run("SET search_path = public, closed; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s").await;
+    admin
+        .run(
+            "CREATE OR REPLACE VIEW masked AS SELECT 0 AS salary; CREATE OR REPLACE VIEW for_group AS SELECT 0 AS salary;
+            CREATE OR REPLACE VIEW closed.v AS SELECT 0 AS salary; GRANT USAGE ON SCHEMA closed TO ann;
+            CREATE OR REPLACE FUNCTION mask(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
+            GRANT SELECT ON above, by_function, same TO ann; GRANT analysts TO ann;
+            REVOKE SELECT ON at_once FROM ann; DROP TABLE at_once",
+        )
+        .await;
+    assert_eq!(ann.value("TABLE same").await, "1");
+    assert_eq!(ann.value("SELECT count(*) FROM pg_stats WHERE tablename = 'at_once'").await, "0");
+    for (source, state) in
+        [("above", "40001"), ("for_group", "40001"), ("by_function", "40001"), ("v", "40001"), ("at_once", "42501")]
+    {
+        assert_eq!(state_of(&ann, &format!("TABLE {source}")).await, state, "{source}");
+        ann.run("ROLLBACK TO s").await;
+    }
+}
+
+#[tokio::test]
+async fn a_role_cannot_put_off_a_revoke_by_altering_itself() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE ROLE analysts ROLE ann").await;
+    admin.run("BEGIN; REVOKE analysts FROM ann").await;
+    ann.run("ALTER ROLE ann SET app.mark = 'hers'").await;
+    admin.run("COMMIT").await;
+    assert_eq!(admin.value("SELECT pg_has_role('ann', 'analysts', 'MEMBER')").await, "f");
+    assert_eq!(admin.value("SELECT rolconfig FROM pg_roles WHERE rolname = 'ann'").await, "{app.mark=hers}");
+}
+
+#[tokio::test]
+async fn pg_stats_leaves_out_the_temporary_tables_of_other_sessions() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run("CREATE TEMP TABLE notes AS SELECT 1 AS n").await;
+    let count = "SELECT count(*) FROM pg_stats WHERE tablename = 'notes'";
+    assert_eq!(ann.value(count).await, "1");
+    assert_eq!(admin.value(count).await, "0");
+}
