@@ -38,7 +38,8 @@ the same job.
 A snapshot carries its catalog, so under REPEATABLE READ the simple thing is to use that one's grants. Then a transaction that is kept open
 never notices a REVOKE, and a demoted superuser stays one. So each statement takes definitions from its snapshot, and roles and grants from the
 latest commit. That costs such a statement the round trip to a majority that READ COMMITTED already pays. A table that has been dropped since
-keeps the grants that it had, or the nightly swap would fail every report in progress.
+keeps the grants that it had last, or the nightly swap would fail every report in progress. A new right does not open
+[an old definition](bug-repeatable-read-joins-old-definitions-to-new-grants.md).
 
 ## Logging in
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
-use model::{LockMode, ObjectId, SqlError, Type};
+use model::{LockMode, ObjectId, RoleId, SqlError, Type};
 
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
@@ -540,6 +540,21 @@ impl Parsed {
 
     pub fn is_lock_table(&self) -> bool {
         matches!(self.command(), Command::Lock(..))
+    }
+}
+
+impl Statement {
+    /// For a REFRESH, the view's owner and the statement that is to be bound and run as that role.
+    pub fn as_owner(&self) -> Option<(RoleId, Parsed)> {
+        match *self {
+            Statement::Refresh { view, owner } => Some((owner, Parsed::new(Command::Refill(view)))),
+            Statement::Explain { ref statement, analyze, style } => {
+                let Statement::Refresh { view, owner } = **statement else { return None };
+                let command = Box::new(Command::Refill(view));
+                Some((owner, Parsed::new(Command::Explain { command, analyze, style })))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -61,10 +61,10 @@ pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use routine::{DeclaredType, callee_of, column_types};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
+    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
+    WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use validation::Validation;
 pub use variables::{Content, NameConflict, Variable, Variables};

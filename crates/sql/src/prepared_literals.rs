@@ -11,9 +11,6 @@ use expr::{Context, Expr};
 use model::{Result, Type, Value};
 use plan::logical::Logical;
 
-use crate::binder::Binder;
-use crate::syntax::ast;
-
 #[derive(Default)]
 pub(crate) struct PreparedLiterals {
     /// Set if the statement was prepared.
@@ -28,6 +25,14 @@ fn may_mention_present(text: &str) -> bool {
 }
 
 impl PreparedLiterals {
+    /// Notes a quoted literal of the statement's own text, which is being bound in the context `now`.
+    pub fn note(&mut self, text: &str, now: &Context) {
+        let Some(then) = &self.context else { return };
+        if then.time_zone != now.time_zone || then.is_day_first != now.is_day_first || may_mention_present(text) {
+            self.texts.insert(text.to_owned());
+        }
+    }
+
     pub fn read(&self, expr: &mut Expr) -> Result<()> {
         let Some(context) = self.context.as_ref().filter(|_| !self.texts.is_empty()) else { return Ok(()) };
         let mut outcome = Ok(());
@@ -55,17 +60,5 @@ impl PreparedLiterals {
             });
         }
         outcome
-    }
-}
-
-impl Binder<'_> {
-    pub fn note_prepared_literal(&mut self, node: &ast::Expr) {
-        let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return };
-        let Some(then) = &self.prepared_literals.context else { return };
-        let now = self.environment.context();
-        let has_other_settings = then.time_zone != now.time_zone || then.is_day_first != now.is_day_first;
-        if self.calls.inlining.is_empty() && (has_other_settings || may_mention_present(text)) {
-            self.prepared_literals.texts.insert(text.clone());
-        }
     }
 }

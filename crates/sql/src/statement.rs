@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Table};
+use model::catalog::{CatalogChange, CheckConstraint, Table};
 use model::{ObjectId, RoleId, SqlError, Type, Value};
 use plan::logical::{CopyIn, Query};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
-use crate::syntax::Command;
-use crate::{Assertion, Parsed, Validation};
+use crate::{Assertion, Parsed};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -111,19 +110,6 @@ impl Statement {
             _ => None,
         }
     }
-
-    /// For a REFRESH, the view's owner and the statement that is to be bound and run as that role.
-    pub fn as_owner(&self) -> Option<(RoleId, Parsed)> {
-        match *self {
-            Statement::Refresh { view, owner } => Some((owner, Parsed::new(Command::Refill(view)))),
-            Statement::Explain { ref statement, analyze, style } => {
-                let Statement::Refresh { view, owner } = **statement else { return None };
-                let command = Box::new(Command::Refill(view));
-                Some((owner, Parsed::new(Command::Explain { command, analyze, style })))
-            }
-            _ => None,
-        }
-    }
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
@@ -183,6 +169,17 @@ pub struct Reshape {
     pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
     pub keys: Vec<ObjectId>,
+}
+
+/// That the rows which a table already has pass a CHECK. The session binds it, as the role that answers for the check.
+#[derive(Clone, Debug)]
+pub struct Validation {
+    /// The owner of the check's table, unless the statement itself adds the check.
+    pub role: RoleId,
+    pub(crate) rows: Arc<Table>,
+    /// The table by whose columns the check is written. `rows` has columns of the same names.
+    pub(crate) checked: Arc<Table>,
+    pub(crate) check: CheckConstraint,
 }
 
 #[derive(Clone, Debug)]

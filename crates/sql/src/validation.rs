@@ -6,22 +6,12 @@
 use std::sync::Arc;
 
 use model::catalog::{CheckConstraint, Table};
-use model::{ObjectId, Result, RoleId, SqlError, SqlState};
+use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::binder::{Binder, Parameters};
 use crate::scalar::not;
 use crate::write::row_of;
-use crate::{Assertion, Environment};
-
-#[derive(Clone, Debug)]
-pub struct Validation {
-    /// The owner of the check's table, unless the statement itself adds the check.
-    pub role: RoleId,
-    rows: Arc<Table>,
-    /// The table by whose columns the check is written. `rows` has columns of the same names.
-    checked: Arc<Table>,
-    check: CheckConstraint,
-}
+use crate::{Assertion, Environment, Validation};
 
 impl Validation {
     /// The environment's current role must be [`Validation::role`]. The query is a plain filter, so zones may answer it.

@@ -92,7 +92,11 @@ impl Binder<'_> {
     }
 
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        self.note_prepared_literal(expr);
+        if let ast::Expr::Literal(ast::Literal::Text(text)) = expr
+            && self.calls.inlining.is_empty()
+        {
+            self.prepared_literals.note(text, self.environment.context());
+        }
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
         Ok(self.sharing_keys(expr, value))
