@@ -168,6 +168,8 @@ impl Session {
             let (mut bound, memory) = match self.bind_again(parsed, &mut called, &view, parameters, &provisions) {
                 (_, Some(shortage)) => {
                     provisions.fetch(shortage, self.open_transaction()).await?;
+                    // That may have begun the transaction, and once a call has been made no new view is taken.
+                    view.txn = self.open_transaction().id();
                     continue;
                 }
                 (bound, None) => bound?,

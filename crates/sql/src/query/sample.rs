@@ -34,7 +34,12 @@ impl Binder<'_> {
 
         let percentage = self.sample_argument("TABLESAMPLE", &sample.percentage, Type::Float4)?;
         let fraction = expr::call("(sample_fraction)", vec![percentage])?;
-        self.constant(&fraction)?;
+        // A user's function is not called for a plan that will not run, and NULL stands for its result.
+        if self.will_run() || !self.calls.has_any {
+            self.constant(&fraction)?;
+        } else {
+            self.infer_from(&fraction);
+        }
         let (plan, draw) = match &sample.seed {
             None => (plan, expr::call("random", Vec::new())?),
             Some(seed) => {

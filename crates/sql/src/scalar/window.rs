@@ -297,6 +297,8 @@ impl Binder<'_> {
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.
             Some(Value::Null) if !self.will_run() && self.calls.has_any => Ok(Value::Null),
+            // Or for one that is to be made before the statement is bound again.
+            Some(Value::Null) if self.calls.pending.is_some() => Ok(Value::Null),
             Some(Value::Null) => {
                 Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
             }

@@ -40,11 +40,19 @@ SHOW app.mark;
 PREPARE w_all AS SELECT * FROM limited, by_function, in_argument;
 CREATE VIEW above AS SELECT 1 AS n FROM limited, by_function, in_argument;
 CREATE TABLE shape AS SELECT 1 AS n FROM limited, by_function, in_argument WITH NO DATA;
+CREATE TABLE sampled AS SELECT n FROM shape TABLESAMPLE BERNOULLI (marked()) WITH NO DATA;
 CREATE OR REPLACE VIEW by_function AS SELECT 1 AS n;
 SHOW app.mark;
 DO $$ BEGIN CREATE TABLE taken AS TABLE limited; END $$;
 SELECT * FROM taken ORDER BY n;
 SHOW app.mark;
+
+-- Where a statement does run, a function can give what must be a constant.
+CREATE FUNCTION fractions() RETURNS float8[] IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN ARRAY[0.25, 0.5]; END';
+CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END';
+CREATE TABLE quartiles AS SELECT percentile_cont(fractions()) WITHIN GROUP (ORDER BY n) FROM taken;
+CREATE TABLE sums AS SELECT sum(n) OVER (ORDER BY n ROWS two() PRECEDING) FROM taken;
+SELECT * FROM quartiles, sums ORDER BY sum;
 
 -- A function's own setting holds against set_config in its arguments.
 CREATE FUNCTION mark_inside(text) RETURNS text LANGUAGE plpgsql SET app.mark = 'its own'
