@@ -35,6 +35,7 @@ mod on_conflict;
 mod orphans;
 mod partition_command;
 mod partitions;
+mod prepared_literals;
 mod query;
 mod recorder;
 mod refusal;
@@ -51,6 +52,7 @@ mod statement;
 mod stored;
 mod syntax;
 mod type_name;
+mod validation;
 mod variables;
 mod write;
 
@@ -63,7 +65,8 @@ pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use routine::{DeclaredType, callee_of, column_types};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
+    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
+    WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};

@@ -27,6 +27,8 @@ impl Session {
     pub fn fail(&mut self) {
         self.script_has_several = false;
         self.assignments = Assignments::default();
+        self.portal_view = None;
+        self.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => {
@@ -58,6 +60,15 @@ impl Session {
                 self.arm();
             }
             if let Err(error) = self.guard().run(Box::pin(self.confirm_keys())).await {
+                self.roll_back();
+                return Err(error);
+            }
+        }
+        if self.changes_roles() {
+            if !self.routines.is_running() {
+                self.arm();
+            }
+            if let Err(error) = self.guard().run(Box::pin(self.rebase_role_changes())).await {
                 self.roll_back();
                 return Err(error);
             }
