@@ -92,6 +92,7 @@ pub fn fields(query: &Query) -> Fields {
             ty: column.ty,
             origin: origin(column.id),
             row_type: query.columns.row_types.get(&column.id).copied(),
+            modifier: query.columns.modifier(*column),
         })
         .collect()
 }

@@ -28,6 +28,7 @@ pub struct Field {
     pub origin: Option<(ObjectId, ColumnNumber)>,
     /// The oid of its type, if it holds a relation's rows.
     pub row_type: Option<u32>,
+    pub modifier: Option<plan::Modifier>,
 }
 
 pub(crate) enum Piece {

@@ -15,7 +15,7 @@ pub fn parameter_type(oid: u32) -> Result<Type> {
         .ok_or_else(|| SqlError::unsupported(format_args!("a parameter of the type with oid {oid}")))
 }
 
-pub fn describe(Field { name, ty, origin, row_type }: &Field, format: expr::Format) -> FieldDescription {
+pub fn describe(Field { name, ty, origin, row_type, modifier: _ }: &Field, format: expr::Format) -> FieldDescription {
     let (table, column) = origin.map_or((0, 0), |(table, column)| (table.0 as i32, column.0 as i16));
     let format = (format == expr::Format::Binary).into();
     FieldDescription::new(name.clone(), table, column, row_type.unwrap_or(oid(*ty)), ty.size(), ty.modifier(), format)

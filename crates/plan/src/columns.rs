@@ -16,8 +16,14 @@ pub struct Columns {
     pub origins: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
     /// The oid of the type of each output that holds a relation's rows.
     pub row_types: HashMap<ColumnId, u32>,
+    /// The modifier of each column that has one in PostgreSQL. A column's own type may have a scale or a length that it
+    /// only happens to have, and never has the digits of a second.
+    pub modifiers: HashMap<ColumnId, Modifier>,
     ctes: u32,
 }
+
+/// A type with its length, precision or scale, and the digits of a second that it keeps.
+pub type Modifier = (Type, Option<u8>);
 
 impl Columns {
     pub fn add(&mut self, name: impl Into<String>, ty: Type) -> Column {
@@ -27,7 +33,28 @@ impl Columns {
 
     /// A new column with the name and type of an old one.
     pub fn add_like(&mut self, column: Column) -> Column {
-        self.add(self.name(column.id).to_owned(), column.ty)
+        let new = self.add(self.name(column.id).to_owned(), column.ty);
+        self.set_modifier(new, self.modifier(column));
+        new
+    }
+
+    pub fn modifier(&self, column: Column) -> Option<Modifier> {
+        self.modifiers.get(&column.id).copied()
+    }
+
+    pub fn set_modifier(&mut self, column: Column, modifier: Option<Modifier>) {
+        let limits_it = |(ty, digits): &Modifier| {
+            ty.oid() == column.ty.oid() && (*ty != ty.unconstrained() || digits.is_some())
+        };
+        match modifier.filter(limits_it) {
+            Some(modifier) => self.modifiers.insert(column.id, modifier),
+            None => self.modifiers.remove(&column.id),
+        };
+    }
+
+    /// The type of a table's column or a record's field that is made from this one.
+    pub fn declared_type(&self, column: Column) -> Modifier {
+        self.modifier(column).unwrap_or((column.ty.unconstrained(), None))
     }
 
     pub fn add_cte(&mut self) -> CteId {

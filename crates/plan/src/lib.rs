@@ -18,7 +18,7 @@ mod rewrite;
 mod window;
 
 pub use checkpoint::{Checkpoint, Rounds, ScanPosition};
-pub use columns::Columns;
+pub use columns::{Columns, Modifier};
 pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
     RejectPolicy,

@@ -11,7 +11,7 @@ use model::catalog::Catalog;
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::{Environment, Parameters, Parsed, Statement};
+use sql::{DeclaredType, Environment, Parameters, Parsed, Statement};
 
 use crate::runtime::{Notices, Runtime};
 
@@ -76,13 +76,15 @@ impl Evaluator {
     }
 
     /// The one row of a query, or `None` if only a session can compute it.
-    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type)>>> {
+    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type, DeclaredType)>>> {
         let outcome = memory::refusable(|| {
             let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
                 return Ok(None);
             };
             let Some(values) = constant_row(&query, &self.context, self.tentative.is_none())? else { return Ok(None) };
-            Ok(Some(query.outputs.into_iter().zip(values).map(|((name, it), value)| (name, value, it.ty)).collect()))
+            let declared = |column: Column| DeclaredType::of_column(column.ty, query.columns.modifier(column));
+            let outputs = query.outputs.into_iter().zip(values);
+            Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
         });
         let Some(held) = &self.tentative else { return outcome };
         let notices = held.take();

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leader::{Changes, LeaderHandle, Locator};
-use model::catalog::{Catalog, CatalogChange, Relation, TEMP_SCHEMA_PREFIX};
-use model::{LockMode, ObjectId, Result};
+use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
+use model::{LockMode, Result};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_millis(500);
 
@@ -42,10 +42,13 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
             transaction.lock(relation, LockMode::Exclusive, None).await?;
         }
         for change in &changes {
-            if let CatalogChange::Drop(relation) = *change
-                && !transaction.lock(relation, LockMode::Exclusive, Some(Duration::ZERO)).await?
-            {
-                contended = Some(relation);
+            let object = match change {
+                CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => *id,
+                CatalogChange::Replace { old, .. } => old.id(),
+                _ => continue,
+            };
+            if !transaction.lock(object, LockMode::Exclusive, Some(Duration::ZERO)).await? {
+                contended = Some(object);
                 break;
             }
         }
@@ -56,25 +59,11 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
 }
 
 fn drops(catalog: &Catalog, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
-    let mut changes = Vec::new();
-    // A temporary partition is of a temporary table, and goes with it.
-    let is_chosen = |relation: &&Relation| chosen(&relation.name().schema) && relation.as_partition().is_none();
-    for relation in catalog.relations().filter(is_chosen) {
-        drop_with_dependents(catalog, relation.id(), &mut changes);
-    }
+    let relations = catalog.relations().filter(|relation| chosen(&relation.name().schema));
+    let mut changes = catalog.removal(relations.map(|relation| relation.id())).changes;
     let schemas = catalog.schemas().filter(|(name, _)| chosen(name));
     changes.extend(schemas.map(|(name, _)| CatalogChange::DropSchema { name: name.to_owned() }));
     changes
-}
-
-pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mut Vec<CatalogChange>) {
-    if !changes.contains(&CatalogChange::Drop(id)) {
-        catalog.dependents(id).for_each(|dependent| drop_with_dependents(catalog, dependent.id(), changes));
-        changes.push(CatalogChange::Drop(id));
-        for owned in catalog.get(id).map_or(&[][..], |relation| relation.owned_sequences()) {
-            drop_with_dependents(catalog, owned.sequence, changes);
-        }
-    }
 }
 
 pub(crate) fn schema_name(pid: i32) -> String {

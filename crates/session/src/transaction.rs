@@ -9,12 +9,11 @@ use std::sync::{Arc, Weak};
 use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
-use model::catalog::{CatalogChange, Relation, Table};
+use model::catalog::{CatalogChange, Premise, Relation, Table};
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::settings::Settings;
-use crate::temporary::drop_with_dependents;
 use crate::written::Written;
 
 /// The snapshots that a transaction offers to others until it ends.
@@ -46,6 +45,8 @@ pub(crate) struct Transaction {
     pub settings_before: Option<Settings>,
     /// Tables made ON COMMIT DROP, some of which may be gone already.
     pub dropped_at_commit: Vec<ObjectId>,
+    /// What its changes to the catalog take for granted, each with how many changes came before its statement.
+    premises: Vec<(usize, Premise)>,
     /// Under REPEATABLE READ, the first statement's snapshot.
     snapshot: Option<Snapshot>,
     has_read: bool,
@@ -69,6 +70,7 @@ impl Transaction {
             savepoints: Vec::new(),
             settings_before: None,
             dropped_at_commit: Vec::new(),
+            premises: Vec::new(),
             snapshot: None,
             has_read: false,
             exports: Arc::default(),
@@ -220,6 +222,9 @@ impl Transaction {
             return Ok(());
         }
         view.catalog.with(&changes)?;
+        // What the transaction has made itself, no other can change.
+        let premises = view.catalog.premises(&changes).into_iter().filter(|it| view.snapshot.catalog().holds(it));
+        self.premises.extend(premises.map(|premise| (self.work.catalog.len(), premise)));
         let work = Arc::make_mut(&mut self.work);
         work.catalog.extend(changes);
         work.memory.extend(memory);
@@ -265,6 +270,7 @@ impl Transaction {
         self.savepoints.truncate(position + 1);
         let savepoint = &self.savepoints[position];
         self.work = savepoint.work.clone();
+        self.premises.retain(|(position, _)| *position < self.work.catalog.len());
         self.has_failed = false;
         self.read_only = savepoint.read_only;
         self.writer.as_ref().inspect(|writer| writer.release_locks_since(&savepoint.locks));
@@ -289,16 +295,31 @@ impl Transaction {
         self.has_failed = true;
     }
 
+    /// Fails if its definitions and those that were committed beside it break each other. If not, it holds the guards
+    /// that keep it so.
+    async fn confirm_premises(&mut self) -> Result<()> {
+        if self.work.catalog.is_empty() {
+            return Ok(());
+        }
+        let premises: Vec<_> = self.premises.drain(..).map(|(_, premise)| premise).collect();
+        let guards = self.leader.snapshot().await?.catalog().guards(&self.work.catalog, &premises);
+        if guards.is_empty() {
+            return Ok(());
+        }
+        for (guard, mode) in guards {
+            self.writer().await?.lock(guard, mode, None).await?;
+        }
+        self.leader.snapshot().await?.catalog().check_premises(&self.work.catalog, &premises)
+    }
+
     /// Drops the tables made ON COMMIT DROP, and then has the leader commit all the work, if there is any.
     pub(crate) async fn commit(mut self) -> Result<()> {
         if !self.dropped_at_commit.is_empty() {
             let view = self.view().await?;
-            let mut drops = Vec::new();
-            for &table in self.dropped_at_commit.iter().filter(|table| view.catalog.get(**table).is_some()) {
-                drop_with_dependents(&view.catalog, table, &mut drops);
-            }
+            let drops = view.catalog.removal(self.dropped_at_commit.iter().copied()).changes;
             self.change_catalog(&view, drops, None)?;
         }
+        self.confirm_premises().await?;
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
             None if self.work.catalog.is_empty() => return Ok(()),

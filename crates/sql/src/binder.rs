@@ -15,6 +15,7 @@ use crate::column_names::column_positions;
 use crate::deferred::Deferred;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
+use crate::modifiers::Modifiers;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level, Shape};
@@ -92,9 +93,7 @@ pub(crate) struct Binder<'a> {
     pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
-    /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
-    /// only happen to have so many. CREATE TABLE AS gives its columns the former.
-    pub declared_places: HashMap<Expr, u8>,
+    pub modifiers: Modifiers,
     pub dropped_at_commit: Option<ObjectId>,
     pub frozen: Option<Arc<Table>>,
     /// The one collation that the statement's COLLATE clauses name.
@@ -135,7 +134,7 @@ impl<'a> Binder<'a> {
             has_writes_in_with: false,
             sequence_uses: SequenceUses::default(),
             recorder: None,
-            declared_places: HashMap::new(),
+            modifiers: Modifiers::default(),
             dropped_at_commit: None,
             frozen: None,
             collation: None,
@@ -295,7 +294,7 @@ impl<'a> Binder<'a> {
             }
             Command::Call(call) => self.call_procedure(call)?,
             Command::Do(body) => self.anonymous_block(body)?,
-            Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
+            Command::Alter { kind, name, if_exists, only, actions } => self.alter(*kind, name, *if_exists, *only, actions)?,
             Command::Drop { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
@@ -344,21 +343,10 @@ impl<'a> Binder<'a> {
         self.notices.push(SqlError::new(state, message));
     }
 
-    pub fn note_declared(&mut self, expr: &Expr, second_digits: Option<u8>) {
-        let places = if let Type::Decimal { scale, .. } = expr.ty().element().unwrap_or(expr.ty()) {
-            Some(scale)
-        } else {
-            second_digits
-        };
-        self.declared_places.extend(places.map(|places| (expr.clone(), places)));
-    }
-
     /// A new column for the values of an expression.
     pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
         let column = self.columns.add(name, expr.ty());
-        if let Some(&places) = self.declared_places.get(expr) {
-            self.declared_places.insert(column.into(), places);
-        }
+        self.columns.set_modifier(column, self.modifier_of_column(expr));
         self.letter_cases.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));

@@ -106,6 +106,7 @@ pub(crate) enum Command {
         kind: ObjectKind,
         name: Name,
         if_exists: bool,
+        only: bool,
         actions: Vec<Alteration>,
     },
     Drop {
@@ -182,6 +183,8 @@ pub(crate) struct ExternalDefinition {
     pub is_writable: bool,
     pub options: Vec<(String, Vec<String>)>,
     pub rejects: Option<RejectClause>,
+    /// Set by a dump, which has made the table's own log already.
+    pub owns_log: bool,
 }
 
 /// `[LOG ERRORS [INTO table | PERSISTENTLY]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
@@ -279,6 +282,7 @@ pub(crate) enum ConstraintRule {
     Check {
         condition: ast::Expr,
         is_unvalidated: bool,
+        is_uninherited: bool,
     },
     Key(Vec<String>, Key),
     KeyUsingIndex(String, Key),
@@ -354,6 +358,7 @@ pub(crate) enum Alteration {
     DropConstraint {
         name: String,
         if_exists: bool,
+        cascade: bool,
     },
     /// Names an index, or none for SET WITHOUT CLUSTER.
     ClusterOn(Option<String>),

@@ -29,6 +29,7 @@ mod invocation;
 mod keywords;
 mod letter_case;
 mod merge;
+mod modifiers;
 mod on_conflict;
 mod partition_command;
 mod partitions;

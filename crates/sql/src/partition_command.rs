@@ -91,6 +91,8 @@ pub(crate) enum PartitionAction {
     Rename(Selector, String),
     Exchange(Selector, Name),
     SetTemplate(Vec<Element>),
+    /// Each SUBPARTITION BY with its template, as a dump has them.
+    SetLevels(Vec<(PartitionKey, Vec<Element>)>),
     /// AT is read as a list, also for a range. `into` is empty, or has two.
     Split {
         partition: Selector,

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::catalog::Table;
+use model::catalog::{Bounds, Table};
 use model::{ColumnNumber, LockMode, Result, Rule, SqlError, SqlState};
 use plan::logical::{Check, JoinKind, Logical, ScanColumn};
 use plan::partitions::{is_in_partition, negated, prune};
 
 use crate::binder::Binder;
-use crate::scalar::not;
+use crate::scalar::{is_null, not};
 use crate::write::row_of;
 
 /// A statement that would lock more partitions than this locks their table instead.
@@ -73,6 +73,23 @@ impl Binder<'_> {
         if table.id != root.id {
             let error = violation(&table.name.name, "partition constraint".to_owned());
             checks.push(Check { violated: negated(is_in(table.id)?), error });
+        }
+        for leaf in &table.partitioning.partitions {
+            let Some(partition) = leaf.id.and_then(|id| self.catalog.partition(id)) else { continue };
+            let Some(own) = partition.own.as_ref().filter(|own| !own.not_null.is_empty()) else { continue };
+            // No NULL reaches a range.
+            let is_range = matches!(leaf.bounds, Bounds::Range { .. });
+            let bounded = if is_range { table.partitioning.key_under(leaf.parent) } else { &[] };
+            for (column, value) in table.columns.iter().zip(values) {
+                if own.not_null.contains(&column.number) && !column.not_null && !bounded.contains(&column.number) {
+                    let message = format!(
+                        "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                        column.name, partition.name.name
+                    );
+                    let violated = Expr::And(vec![is_null((*value).into()), is_in(partition.id)?]);
+                    checks.push(Check { violated, error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message) });
+                }
+            }
         }
         let within = table.partitioning.members().filter_map(|member| member.id).filter(|id| *id != table.id);
         let related = self.catalog.ancestors(table.id).into_iter().chain([table.id]).chain(within);

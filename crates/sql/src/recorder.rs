@@ -1,8 +1,8 @@
 //! What the binder notes about a syntax tree that is to be stored. [`crate::stored`] takes the notes and reads them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use expr::{Column, Expr};
+use expr::{Column, ColumnId, Expr};
 use model::{ObjectId, Type, Value};
 
 use crate::ast;
@@ -17,6 +17,12 @@ pub(crate) struct Recorder {
     pub whole_rows: HashMap<*const ast::Expr, Source>,
     /// The names of the fields that each `(value).*` stands for.
     pub expansions: HashMap<*const ast::Expr, Vec<String>>,
+    /// The relation whose row type each `.field` or `.*` is applied to, if there is one.
+    pub row_types: HashMap<*const ast::Access, ObjectId>,
+    /// The columns that a grouping may show because it is by a table's primary key, with that table.
+    pub determined: HashMap<ColumnId, ObjectId>,
+    /// The tables of those that are shown.
+    pub keyed_tables: BTreeSet<ObjectId>,
     pub labels: HashMap<*const ast::Expr, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
     pub outputs: HashMap<*const ast::Expr, usize>,

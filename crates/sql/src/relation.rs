@@ -178,7 +178,8 @@ impl Binder<'_> {
                 (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
-        let numbered = source.fields.iter().zip(relation.columns());
+        let attributes = relation.attributes();
+        let numbered = source.fields.iter().zip(attributes.iter());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
         source.row = WholeRow::OfRelation(relation.id());
         source.name = vec![relation.name().schema.clone(), relation.name().name.clone()];
@@ -192,7 +193,7 @@ impl Binder<'_> {
         let mut fields = Vec::new();
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
-            self.note_declared(&column.into(), stored.second_digits);
+            self.columns.set_modifier(column, Some((stored.ty, stored.second_digits)));
             self.letter_cases.note_stored(column);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });

@@ -3,6 +3,8 @@
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 
+use crate::DeclaredType;
+
 #[derive(Clone, Default)]
 pub struct Variables {
     /// Outermost first, so a later one hides an earlier one of its name.
@@ -18,6 +20,8 @@ pub struct Variable {
     /// The name of its routine or the label of its block, which may qualify it.
     pub label: Option<String>,
     pub content: Content,
+    /// What an assignment converts to: one for a scalar, and one for each field that a record has.
+    pub types: Vec<DeclaredType>,
 }
 
 #[derive(Clone)]

@@ -410,6 +410,9 @@ impl Binder<'_> {
 
     fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
+        for (stored, value) in table.columns.iter().zip(&values) {
+            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+        }
         let mut checks = self.row_checks(table, &values)?;
         checks.extend(self.partition_checks(table, &values)?);
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;

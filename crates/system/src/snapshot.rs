@@ -1,12 +1,13 @@
 //! What the formulas read: the users' objects and the system's, as one collection.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
 use model::catalog::{
-    Catalog, Constraint, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+    Catalog, Constraint, Identity, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
 };
-use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::extents::{Extent, Extents};
 use crate::listing::SCHEMAS;
@@ -145,10 +146,29 @@ pub(crate) fn is_temp_schema(schema: &str) -> bool {
     schema.starts_with("pg_temp_")
 }
 
+/// Each relation's columns, as clients are shown them.
 pub(crate) fn columns<'a>(
     relations: impl Iterator<Item = &'a Relation>,
-) -> impl Iterator<Item = (&'a Relation, &'a TableColumn)> {
-    relations.flat_map(|relation| relation.columns().iter().map(move |column| (relation, column)))
+) -> impl Iterator<Item = (&'a Relation, Cow<'a, TableColumn>)> {
+    relations.flat_map(|relation| {
+        let columns: Vec<_> = match relation.attributes() {
+            Cow::Borrowed(columns) => columns.iter().map(Cow::Borrowed).collect(),
+            Cow::Owned(columns) => columns.into_iter().map(Cow::Owned).collect(),
+        };
+        columns.into_iter().map(move |column| (relation, column))
+    })
+}
+
+/// The sequence of an identity column that [`columns`] gave, and how it is generated.
+pub(crate) fn identity_of(relation: &Relation, shown: &TableColumn) -> Option<(ObjectId, Identity)> {
+    let table = relation.as_table().filter(|table| !table.sequences.is_empty())?;
+    table.identity(table.columns.iter().find(|column| column.name == shown.name)?.number)
+}
+
+/// The numbers that clients are shown for these columns.
+pub(crate) fn shown_numbers(snapshot: &Snapshot, relation: ObjectId, numbers: &[ColumnNumber]) -> Vec<ColumnNumber> {
+    let relation = snapshot.catalog.get(relation);
+    numbers.iter().map(|number| relation.map_or(*number, |relation| relation.attribute_number(*number))).collect()
 }
 
 pub(crate) fn constraints<'a>(

@@ -16,6 +16,8 @@ pub struct Definition {
     pub terms: Arc<[Term]>,
     /// The tables and views that it reads, or names as a `regclass`. Each comes once.
     pub dependencies: Arc<[ObjectId]>,
+    /// The tables whose primary key it groups by, and whose other columns it shows for that reason.
+    pub keyed_tables: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +25,13 @@ pub struct RangeEntry {
     pub relation: ObjectId,
     /// Without one, the item goes by the relation's present name.
     pub alias: Option<String>,
+}
+
+impl RangeEntry {
+    /// An entry that is no FROM item. It stands for a row type, so that the fields of such rows can be kept by number.
+    pub fn row_type(relation: ObjectId) -> Self {
+        Self { relation, alias: Some(String::new()) }
+    }
 }
 
 /// A position in [`Definition::range_table`].
@@ -74,12 +83,16 @@ impl Definition {
         self.range_table.get(index.0 as usize)
     }
 
-    pub fn reads_column(&self, relation: ObjectId, column: ColumnNumber) -> bool {
-        self.terms.iter().any(|term| match term {
-            Term::Column(Some(index), number) => {
-                *number == column && self.entry(*index).is_some_and(|entry| entry.relation == relation)
-            }
-            _ => false,
+    /// All the relations, schemas and routines that it names.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.relations().chain(self.schemas()).chain(self.routines())
+    }
+
+    /// The columns that it reads, each with its relation.
+    pub fn columns(&self) -> impl Iterator<Item = (ObjectId, ColumnNumber)> {
+        self.terms.iter().filter_map(|term| match term {
+            Term::Column(Some(index), number) => Some((self.entry(*index)?.relation, *number)),
+            _ => None,
         })
     }
 

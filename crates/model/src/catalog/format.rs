@@ -11,6 +11,7 @@ use crate::catalog::external::{External, ExternalRejects};
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
+use crate::catalog::own_columns::OwnColumns;
 use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
@@ -52,6 +53,7 @@ crate::formats! {
         0 => range_table: Arc<[RangeEntry]>,
         1 => terms: Arc<[Term]>,
         2 => dependencies: Arc<[ObjectId]>,
+        #[since(V2)] 3 => keyed_tables: Vec<ObjectId>,
     }
 
     struct RangeEntry { 0 => relation: ObjectId, 1 => alias: Option<String> }
@@ -177,6 +179,7 @@ crate::formats! {
         1 => name: String,
         2 => condition: Definition,
         #[since(V2)] 3 => is_unvalidated: bool,
+        #[since(V2)] 4 => is_uninherited: bool,
     }
 
     enum Distribution {
@@ -319,8 +322,15 @@ crate::formats! {
         1 => name: QualifiedName,
         2 => table: ObjectId,
         3 => label: Option<String>,
-        4 => checks: Vec<CheckConstraint>;
+        4 => checks: Vec<CheckConstraint>,
+        #[since(V2)] 5 => own: Option<OwnColumns>;
         columns
+    }
+
+    struct OwnColumns {
+        0 => order: Vec<ColumnNumber>,
+        1 => defaults: Vec<(ColumnNumber, Option<Definition>)>,
+        2 => not_null: Vec<ColumnNumber>,
     }
 
     struct Repartition {

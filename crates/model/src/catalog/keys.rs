@@ -182,6 +182,11 @@ impl Table {
         self.keys().find(|index| index.is_primary())
     }
 
+    /// The primary key, if a grouping by it may show the other columns. A hint proves nothing.
+    pub fn determining_key(&self) -> Option<&Index> {
+        self.primary_key().filter(|key| self.enforces(key) && key.timing() == Timing::Immediate)
+    }
+
     /// What a transaction locks from its last check of this table's keys until it has committed.
     pub fn key_lock(&self) -> Option<ObjectId> {
         self.enforced_keys().next().map(|index| index.id)
@@ -196,6 +201,7 @@ impl Table {
 
 impl Relation {
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
-        self.as_table().into_iter().flat_map(|table| table.constraints())
+        let of_partition = self.as_partition().into_iter().flat_map(|it| &it.checks).map(Constraint::Check);
+        self.as_table().into_iter().flat_map(|table| table.constraints()).chain(of_partition)
     }
 }

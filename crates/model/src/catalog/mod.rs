@@ -14,7 +14,10 @@ mod format;
 mod keys;
 mod named_partitions;
 mod numbering;
+mod own_columns;
 mod partitions;
+mod premises;
+mod removal;
 mod roles;
 mod routines;
 mod sequences;
@@ -29,6 +32,9 @@ pub use external::{External, ExternalRejects};
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
+pub use own_columns::OwnColumns;
+pub use premises::Premise;
+pub use removal::Removal;
 pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
@@ -94,7 +100,9 @@ impl Table {
             self.indexes.iter().any(|index| index.columns.contains(&column.number))
                 && !(is_sorted && matches!(column.ty.layout(), Layout::I16 | Layout::I32 | Layout::I64))
         };
-        self.columns.iter().filter(needs_filters).map(|column| column.number).collect()
+        let mut numbers: Vec<_> = self.columns.iter().filter(needs_filters).map(|column| column.number).collect();
+        numbers.sort();
+        numbers
     }
 
     /// The columns in whose order the rows are kept. It is empty if no order has been declared.
@@ -134,6 +142,8 @@ pub struct CheckConstraint {
     pub condition: Definition,
     /// NOT VALID: the rows that were there when it was added have not been checked.
     pub is_unvalidated: bool,
+    /// NO INHERIT. It is only shown, since no table inherits from an ordinary one.
+    pub is_uninherited: bool,
 }
 
 /// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
@@ -276,10 +286,12 @@ impl Relation {
     }
 
     /// Its query, defaults and checks.
-    fn definitions(&self) -> impl Iterator<Item = &Definition> {
+    pub fn definitions(&self) -> impl Iterator<Item = &Definition> {
         let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
         let checks = self.checks().iter().map(|check| &check.condition);
-        self.query().into_iter().chain(defaults).chain(checks)
+        let own = self.as_partition().and_then(|partition| partition.own.as_ref());
+        let own_defaults = own.into_iter().flat_map(|own| &own.defaults).flat_map(|(_, default)| default);
+        self.query().into_iter().chain(defaults).chain(own_defaults).chain(checks)
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use super::{Branch, Partition};
+use super::{Branch, Identity, OwnColumns, Partition};
 use crate::catalog::{Catalog, CheckConstraint, QualifiedName, Relation, Table, TableColumn, changed_meanwhile};
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::{ObjectId, Result};
@@ -26,14 +26,16 @@ pub struct NamedPartition {
     pub label: Option<String>,
     /// Those that it has besides its table's.
     pub checks: Vec<CheckConstraint>,
+    pub own: Option<OwnColumns>,
     /// Its table's. They are not stored: the catalog fills them in, and keeps them current.
     pub columns: Arc<[TableColumn]>,
 }
 
 impl PartialEq for NamedPartition {
     fn eq(&self, other: &Self) -> bool {
-        let Self { id, name, table, label, checks, columns: _ } = self;
+        let Self { id, name, table, label, checks, own, columns: _ } = self;
         (id, name, table, label, checks) == (&other.id, &other.name, &other.table, &other.label, &other.checks)
+            && *own == other.own
     }
 }
 
@@ -61,7 +63,13 @@ impl Catalog {
         let Relation::Partition(partition) = relation else { return relation.as_table().cloned() };
         let root = self.root_table(partition.table)?;
         let partitioning = root.partitioning.subtree(partition.id)?;
-        Some(Arc::new(Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) }))
+        let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
+        if let Some(own) = &partition.own {
+            table.columns = own.applied_to(&root.columns);
+        }
+        // As in PostgreSQL 15, GENERATED ALWAYS does not bind a write that names a partition. A dump relies on that.
+        table.sequences.iter_mut().for_each(|owned| owned.identity = owned.identity.and(Some(Identity::ByDefault)));
+        Some(Arc::new(table))
     }
 
     /// The branches that a partition is in, innermost first, and then its table. Any other object has none.

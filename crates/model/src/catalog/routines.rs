@@ -5,6 +5,7 @@
 //! Invariant: no two routines of one schema have the same name and input types, and every routine that a view, a
 //! default or a check calls exists.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use super::{Catalog, QualifiedName, Relation, TableColumn, no_such_schema, still_needed};
@@ -142,6 +143,17 @@ impl Routine {
         self.inputs().map(|parameter| parameter.ty)
     }
 
+    /// The relation whose rows it returns.
+    pub fn row_type(&self) -> Option<ObjectId> {
+        if let Returns::Row(relation) = self.returns { Some(relation) } else { None }
+    }
+
+    /// Its row type, and whatever its parameters' defaults name.
+    pub fn used_objects(&self) -> impl Iterator<Item = ObjectId> {
+        let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
+        self.row_type().into_iter().chain(defaults.flat_map(super::Definition::objects))
+    }
+
     pub fn noun(&self) -> &'static str {
         if self.is_procedure { "procedure" } else { "function" }
     }
@@ -175,9 +187,9 @@ impl Catalog {
     }
 
     /// The columns of the relation whose rows a routine returns.
-    pub fn row_columns(&self, relation: ObjectId) -> Result<&[TableColumn]> {
+    pub fn row_columns(&self, relation: ObjectId) -> Result<Cow<'_, [TableColumn]>> {
         let gone = || SqlError::new(SqlState::UNDEFINED_OBJECT, "the type that a function returns has been dropped");
-        self.get(relation).map(Relation::columns).ok_or_else(gone)
+        self.get(relation).map(Relation::own_columns).ok_or_else(gone)
     }
 
     pub(super) fn insert_routine(&mut self, routine: &Arc<Routine>) -> Result<()> {

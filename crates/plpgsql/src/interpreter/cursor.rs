@@ -2,11 +2,14 @@
 
 use dispatch::Rows;
 use model::{Result, SqlError, SqlState, Type, Value};
+use sql::DeclaredType;
 
+use super::frame::Row;
 use crate::host::Reply;
 
 pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
+    declared: Vec<DeclaredType>,
     /// How many rows the statement gave in all.
     pub count: u64,
     source: Source,
@@ -19,19 +22,20 @@ enum Source {
 }
 
 impl Cursor {
-    pub fn of_row(row: Vec<(String, Value, Type)>) -> Self {
-        let (columns, values) = row.into_iter().map(|(name, value, ty)| ((name, ty), value)).unzip();
-        Self { columns, count: 1, source: Source::Row(Some(values)) }
+    pub fn of_row(row: Row) -> Self {
+        let (columns, declared, values) = row.into_iter().map(|(name, value, ty, it)| ((name, ty), it, value)).collect();
+        Self { columns, declared, count: 1, source: Source::Row(Some(values)) }
     }
 
     pub fn of_reply(reply: Reply) -> Result<Self> {
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
         let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
-        Ok(Self { columns, count: reply.count, source: Source::Rows(Box::new(rows)) })
+        let declared = rows.fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
+        Ok(Self { columns, declared, count: reply.count, source: Source::Rows(Box::new(rows)) })
     }
 
-    pub async fn next(&mut self) -> Result<Option<Vec<(String, Value, Type)>>> {
+    pub async fn next(&mut self) -> Result<Option<Row>> {
         let values = match &mut self.source {
             Source::Row(row) => row.take(),
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
@@ -40,11 +44,12 @@ impl Cursor {
     }
 
     /// What a target gets when there is no row.
-    pub fn nulls(&self) -> Vec<(String, Value, Type)> {
+    pub fn nulls(&self) -> Row {
         self.named(vec![Value::Null; self.columns.len()])
     }
 
-    fn named(&self, values: Vec<Value>) -> Vec<(String, Value, Type)> {
-        self.columns.iter().zip(values).map(|((name, ty), value)| (name.clone(), value, *ty)).collect()
+    fn named(&self, values: Vec<Value>) -> Row {
+        let fields = self.columns.iter().zip(&self.declared).zip(values);
+        fields.map(|(((name, ty), declared), value)| (name.clone(), value, *ty, *declared)).collect()
     }
 }

@@ -11,8 +11,8 @@ use sql::{Content, DeclaredType, Parsed, Variable, Variables};
 use super::cursor::Cursor;
 
 pub(super) type Typed = (Value, Type);
-/// Each field has its name.
-pub(super) type Row = Vec<(String, Value, Type)>;
+/// Each field has its name, and the type that it keeps to in a record.
+pub(super) type Row = Vec<(String, Value, Type, DeclaredType)>;
 
 /// What only the interpreter knows about a variable.
 #[derive(Default)]
@@ -72,7 +72,8 @@ pub(super) fn convert(from: Typed, to: DeclaredType, context: &Context) -> Resul
 impl Frame {
     /// Returns its position.
     pub fn declare(&mut self, name: &str, label: Option<&str>, content: Content, slot: Slot) -> usize {
-        let variable = Variable { name: name.to_owned(), label: label.map(str::to_owned), content };
+        let types = slot.types.clone();
+        let variable = Variable { name: name.to_owned(), label: label.map(str::to_owned), content, types };
         Arc::make_mut(&mut self.variables).list.push(variable);
         self.slots.push(slot);
         self.slots.len() - 1
@@ -140,8 +141,8 @@ impl Frame {
             let message = format!("null value cannot be assigned to variable \"{}\" declared NOT NULL", name.join("."));
             return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
-        // A field of a record may be of a scale that PostgreSQL does not know of.
-        let declared = slot.types.get(field.unwrap_or(0)).copied().unwrap_or(DeclaredType::plain(ty.unconstrained()));
+        let declared = self.variables.list[position].types.get(field.unwrap_or(0)).copied();
+        let declared = declared.unwrap_or(DeclaredType::plain(ty.unconstrained()));
         let value = Expr::Literal(convert(value, declared, context)?, declared.ty);
         let Some(field) = field else { return self.put(position, Content::Scalar(value)) };
         let mut fields = self.variables.fields(position)?.to_vec();
@@ -154,11 +155,13 @@ impl Frame {
         let record = if let [only] = targets { self.record(only) } else { None };
         if let Some(position) = record.filter(|position| self.slots[*position].types.is_empty()) {
             self.check_is_variable(position)?;
-            let fields = row.into_iter().map(|(name, value, ty)| (name, Expr::Literal(value, ty)));
-            return self.put(position, Content::Record(Some(fields.collect())));
+            let (fields, types) = row.into_iter().map(|(name, value, ty, it)| ((name, Expr::Literal(value, ty)), it)).unzip();
+            self.put(position, Content::Record(Some(fields)))?;
+            Arc::make_mut(&mut self.variables).list[position].types = types;
+            return Ok(());
         }
         let mut values =
-            row.into_iter().map(|(_, value, ty)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
+            row.into_iter().map(|(_, value, ty, _)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
         let Some(position) = record else {
             return targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, context));
         };

@@ -168,7 +168,7 @@ impl Interpreter<'_> {
         if cursor.count > 1 {
             return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"));
         }
-        let (_, value, ty) = cursor.next().await?.unwrap_or_else(|| cursor.nulls()).remove(0);
+        let (_, value, ty, _) = cursor.next().await?.unwrap_or_else(|| cursor.nulls()).remove(0);
         Ok((value, ty))
     }
 

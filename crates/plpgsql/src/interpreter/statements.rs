@@ -132,12 +132,12 @@ impl Interpreter<'_> {
         let row = match name.as_ref().and_then(|name| self.frame.record(name)) {
             Some(record) => {
                 let fields = self.frame.variables.fields(record)?.iter().map(|(_, field)| literal_of(field));
-                fields.map(|(value, ty)| (String::new(), value, ty)).collect()
+                fields.map(|(value, ty)| (String::new(), value, ty, DeclaredType::plain(ty))).collect()
             }
             None => match (self.value(value).await?, self.callee.routine.returns) {
                 ((Value::Null, _), _) => return self.frame.return_row(vec![Value::Null; self.callee.columns.len()]),
                 (_, Returns::Row(_)) => return Err(SqlError::unsupported("returning a row that is not in a variable")),
-                ((value, ty), _) => vec![(String::new(), value, ty)],
+                ((value, ty), _) => vec![(String::new(), value, ty, DeclaredType::plain(ty))],
             },
         };
         self.return_converted(row).await
@@ -162,7 +162,7 @@ impl Interpreter<'_> {
             return Err(wrong_structure());
         }
         let evaluator = self.evaluator().await?;
-        let converted = |((_, value, from), (_, to)): ((String, Value, Type), &(String, Type))| {
+        let converted = |((_, value, from, _), (_, to)): ((String, Value, Type, _), &(String, Type))| {
             convert((value, from), DeclaredType::plain(*to), &evaluator.context)
         };
         self.frame.return_row(row.into_iter().zip(&self.callee.columns).map(converted).collect::<Result<_>>()?)

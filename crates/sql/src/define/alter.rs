@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::catalog::{
-    Distribution, ForeignKey, Key, KeyKind, Privileges, QualifiedName, Relation, Sequence, Table, TableColumn, View,
+    Definition, Distribution, ForeignKey, Key, KeyKind, Privileges, QualifiedName, RangeEntry, Relation, Sequence, Table, TableColumn, View,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 
@@ -26,8 +27,31 @@ fn column_exists(table: &Table, name: &str) -> SqlError {
 }
 
 fn keeps_the_columns(action: &Alteration) -> bool {
-    use Alteration::{ClusterOn, Owner, Rename, RenameColumn, SetSchema};
-    matches!(action, Rename(_) | SetSchema(_) | Owner(_) | RenameColumn { .. } | ClusterOn(_))
+    use Alteration::{ClusterOn, Owner, Redistribute, Rename, RenameColumn, SetSchema};
+    matches!(action, Rename(_) | SetSchema(_) | Owner(_) | RenameColumn { .. } | ClusterOn(_) | Redistribute { .. })
+}
+
+/// As in PostgreSQL, the actions of one statement are carried out by their kinds, wherever they stand.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pass {
+    Drop,
+    SetType,
+    AddColumn,
+    SetNotNull,
+    Add,
+    Other,
+}
+
+pub(super) fn pass_of(action: &Alteration) -> Pass {
+    match action {
+        Alteration::DropColumn { .. } | Alteration::DropConstraint { .. } | Alteration::DropIdentity { .. } => Pass::Drop,
+        Alteration::DropNotNull(_) | Alteration::SetDefault { default: None, .. } => Pass::Drop,
+        Alteration::SetType { .. } => Pass::SetType,
+        Alteration::AddColumn { .. } => Pass::AddColumn,
+        Alteration::SetNotNull(_) => Pass::SetNotNull,
+        Alteration::AddConstraint(_) | Alteration::SetDefault { .. } | Alteration::AddIdentity(..) => Pass::Add,
+        _ => Pass::Other,
+    }
 }
 
 /// The bounds of partitions are values of the key's type. An integer is the same value in a wider type.
@@ -56,6 +80,7 @@ impl Binder<'_> {
         kind: ObjectKind,
         name: &[String],
         if_exists: bool,
+        only: bool,
         actions: &[Alteration],
     ) -> Result<Statement> {
         let tag = match kind {
@@ -79,10 +104,17 @@ impl Binder<'_> {
             Relation::Table(old) => {
                 let mut table = Table::clone(old);
                 let mut rows = RowChanges::default();
-                actions.iter().try_for_each(|action| self.alter_table(&mut table, action, &mut rows))?;
+                if only {
+                    actions.iter().try_for_each(|action| self.check_may_leave_partitions(old, action))?;
+                }
+                self.alter_in_passes(&mut table, actions, &mut rows)?;
                 self.check_external(&table)?;
+                self.follow_with_partitions(old, &table, actions, only)?;
+                let drops_key_users =
+                    actions.iter().any(|action| matches!(action, Alteration::DropConstraint { cascade: true, .. }));
                 let cascade =
                     actions.iter().any(|action| matches!(action, Alteration::DropColumn { cascade: true, .. }));
+                self.drop_views_grouping_by_key(old, &table, cascade || drops_key_users)?;
                 return self.reshape(tag, old.clone(), table, &rows, cascade);
             }
             Relation::Sequence(old) => {
@@ -94,7 +126,7 @@ impl Binder<'_> {
                 refuse(leaves && is_owned, "giving a column's sequence another owner or schema than its table's")?;
                 Relation::Sequence(Arc::new(sequence))
             }
-            Relation::Partition(partition) => self.alter_partition(partition, actions)?,
+            Relation::Partition(partition) => self.alter_partition(partition, actions, only)?,
             Relation::View(view) => {
                 let mut view = View::clone(view);
                 actions.iter().try_for_each(|action| self.alter_relation(view.id, &mut view.name, action))?;
@@ -136,6 +168,42 @@ impl Binder<'_> {
             _ => return Err(SqlError::unsupported("altering the columns of anything but a table")),
         }
         Ok(())
+    }
+
+    fn alter_in_passes<'s>(
+        &mut self,
+        table: &mut Table,
+        actions: &'s [Alteration],
+        rows: &mut RowChanges<'s>,
+    ) -> Result<()> {
+        let sorted = actions.iter().sorted_by_key(|action| pass_of(action));
+        let (of_columns, others): (Vec<_>, Vec<_>) = sorted.partition(|action| pass_of(action) <= Pass::AddColumn);
+        let mut constraints = Vec::new();
+        for action in of_columns {
+            let count = table.columns.len();
+            self.alter_table(table, action, rows)?;
+            if let Alteration::AddColumn { column, .. } = action {
+                constraints.extend(column.constraints.iter().filter(|_| table.columns.len() > count));
+            }
+        }
+        refuse(table.columns.is_empty(), "a table without columns")?;
+        constraints.into_iter().try_for_each(|constraint| self.add_constraint(table, constraint))?;
+        others.into_iter().try_for_each(|action| self.alter_table(table, action, rows))
+    }
+
+    /// A view that groups by a primary key may show the table's other columns, for as long as that key is enforced.
+    fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, cascade: bool) -> Result<()> {
+        let Some(key) = old.determining_key() else { return Ok(()) };
+        if new.determining_key().is_some_and(|kept| kept.id == key.id) {
+            return Ok(());
+        }
+        let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == old.id);
+        let needs_it = |view: &&Relation| view.query().is_some_and(|query| query.keyed_tables.iter().any(is_of_table));
+        let views: Vec<_> = self.catalog.relations().filter(needs_it).map(Relation::id).collect();
+        for view in &views {
+            self.cascade_to(&self.catalog.describe(*view), cascade)?;
+        }
+        self.drop_relations(views, cascade)
     }
 
     fn alter_table<'s>(&mut self, table: &mut Table, action: &'s Alteration, rows: &mut RowChanges<'s>) -> Result<()> {
@@ -200,7 +268,7 @@ impl Binder<'_> {
                 }
                 rows.reorganizes = *reorganize;
             }
-            Alteration::DropConstraint { name, if_exists } => {
+            Alteration::DropConstraint { name, if_exists, .. } => {
                 drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;
             }
         }
@@ -219,10 +287,11 @@ impl Binder<'_> {
         let default = self.default_in(table, &table.columns[position])?;
         if default.is_volatile() || self.has_deferred(&default) {
             rows.computed.insert(table.columns[position].number, None);
+            rows.first_values.insert(table.columns[position].number, default);
         } else {
             table.columns[position].missing = self.constant(&default)?.unwrap_or(Value::Null);
         }
-        definition.constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint))
+        Ok(())
     }
 
     fn set_type<'s>(
@@ -255,17 +324,20 @@ impl Binder<'_> {
 
     fn views_reading(&self, table: &Table, column: ColumnNumber) -> Vec<Relation> {
         let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == table.id);
-        let reads_it = |view: &&Relation| {
-            view.query()
-                .is_some_and(|query| query.relations().filter(is_of_table).any(|id| query.reads_column(id, column)))
+        // Some definitions name the outputs of a function by their positions, and so depend on them all.
+        let reads_by_position = |query: &Definition| {
+            let row_types = query.routines().filter_map(|id| self.catalog.routine(id)?.row_type());
+            row_types.filter(is_of_table).any(|id| !query.range_table.contains(&RangeEntry::row_type(id)))
         };
-        self.catalog.dependents(table.id).filter(reads_it).cloned().collect()
+        let reads_it = |query: &Definition| {
+            query.columns().any(|(id, number)| number == column && is_of_table(&id)) || reads_by_position(query)
+        };
+        self.catalog.relations().filter(|view| view.query().is_some_and(reads_it)).cloned().collect()
     }
 
     fn drop_column(&mut self, table: &mut Table, name: &str, cascade: bool) -> Result<()> {
         let position = column_position(table, name)?;
         let number = table.columns[position].number;
-        refuse(table.columns.len() == 1, "a table without columns")?;
         self.drop_column_of_partitions(table, name, number)?;
 
         let users = self.views_reading(table, number);

@@ -1,9 +1,9 @@
-//! DROP. A view is always dropped before what it reads, and a schema after all that is in it.
+//! DROP. The catalog works out what goes with an object, and a schema goes after all that is in it.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Definition, ForeignKey, Relation, Table, no_such_schema};
+use model::catalog::{CatalogChange, ForeignKey, Relation, Removal, Table, no_such_schema};
 use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -20,8 +20,7 @@ impl Binder<'_> {
         cascade: bool,
     ) -> Result<Statement> {
         let mut relations = Vec::new();
-        let mut routines = HashSet::new();
-        let mut schemas = Vec::new();
+                let mut schemas = Vec::new();
         for name in names {
             let spelling = name.join(".");
             match kind {
@@ -31,7 +30,7 @@ impl Binder<'_> {
                         self.catalog.relations().filter(|relation| cascade && relation.name().schema == spelling);
                     relations.extend(members.map(|relation| relation.id()));
                     let members = self.catalog.routines().filter(|routine| cascade && routine.name.schema == spelling);
-                    routines.extend(members.map(|routine| routine.id));
+                    relations.extend(members.map(|routine| routine.id));
                     schemas.push(spelling);
                 }
                 _ if kind != ObjectKind::Schema
@@ -60,7 +59,6 @@ impl Binder<'_> {
             }
         }
         self.drop_relations(relations, cascade)?;
-        self.drop_routines(&routines, cascade)?;
         schemas.dedup();
         self.drop_schemas(schemas, cascade)?;
         Ok(self.defined(match kind {
@@ -74,20 +72,8 @@ impl Binder<'_> {
 
     /// Drops schemas that are empty by now. A view depends on a schema that it names as a `regnamespace`.
     pub(super) fn drop_schemas(&mut self, names: Vec<String>, cascade: bool) -> Result<()> {
-        let dropped: HashSet<_> = names.iter().filter_map(|name| self.catalog.schema_id(name)).collect();
-        if dropped.is_empty() {
-            return Ok(());
-        }
-        names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
-        let depends = |relation: &&Relation| {
-            relation.query().is_some_and(|query| query.schemas().any(|id| dropped.contains(&id)))
-        };
-        let views: Vec<_> = self.catalog.relations().filter(depends).cloned().collect();
-        for view in &views {
-            self.cascade_to(&format!("view {}", view.name().name), cascade)?;
-        }
-        self.drop_relations(views.iter().map(Relation::id).collect(), cascade)?;
-        self.drop_expressions_naming(&dropped, cascade)
+        self.drop_relations(names.iter().filter_map(|name| self.catalog.schema_id(name)).collect(), cascade)?;
+        names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))
     }
 
     pub(super) fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
@@ -101,51 +87,22 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
-        let own_log = |id: &ObjectId| self.catalog.root_table(*id)?.external.as_ref()?.own_log();
-        pending.extend(pending.iter().filter_map(own_log).collect::<Vec<_>>());
-        let named: HashSet<_> = pending.iter().copied().collect();
-        // A partition goes with whatever it is in.
-        let goes_with_another = |id: ObjectId| {
-            self.catalog.partition(id).is_some_and(|partition| named.contains(&partition.table))
-                || self.catalog.ancestors(id).iter().any(|ancestor| named.contains(ancestor))
-        };
-        pending.retain(|id| !goes_with_another(*id));
-        let mut dropped = HashSet::new();
-        while let Some(&id) = pending.last() {
-            let dependent = self.catalog.dependents(id).find(|view| cascade || named.contains(&view.id())).cloned();
-            match dependent {
-                Some(view) => {
-                    if !named.contains(&view.id()) {
-                        self.notice(
-                            SqlState::SUCCESSFUL_COMPLETION,
-                            format!("drop cascades to {} {}", view.noun(), view.name().name),
-                        );
-                    }
-                    // Two transactions, each replacing one view, can commit a cycle between them.
-                    if pending.len() > 2 * self.catalog.relations().count() + named.len() {
-                        return Err(SqlError::new(
-                            SqlState::INVALID_OBJECT_DEFINITION,
-                            "views depend on each other in a cycle",
-                        ));
-                    }
-                    pending.push(view.id());
-                }
-                None => {
-                    pending.pop();
-                    if let Some(relation) = self.catalog.get(id) {
-                        pending.extend(relation.owned_sequences().iter().map(|owned| owned.sequence));
-                        dropped.extend(self.catalog.descendants(id));
-                        self.change(CatalogChange::Drop(id))?;
-                        dropped.insert(id);
-                    }
-                }
+    /// Drops relations or routines, and whatever depends on them.
+    pub(super) fn drop_relations(&mut self, named: Vec<ObjectId>, cascade: bool) -> Result<()> {
+        let Removal { changes, casualties, gone } = self.catalog.removal(named);
+        for (dependent, cause) in casualties {
+            if !cascade {
+                let cause = self.catalog.describe(cause);
+                let message = format!("cannot drop {cause} because other objects depend on it");
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .detail(format!("{dependent} depends on {cause}"))
+                    .hint("Use DROP ... CASCADE to drop the dependent objects too."));
             }
+            self.cascade_to(&dependent, cascade)?;
         }
-        self.drop_routines_returning(&dropped, cascade)?;
-        self.drop_expressions_naming(&dropped, cascade)?;
-        self.drop_foreign_keys(|foreign| dropped.contains(&foreign.table), None, cascade)?;
-        self.disown_sequences(&dropped)
+        changes.into_iter().try_for_each(|change| self.change(change))?;
+        self.drop_foreign_keys(|foreign| gone.contains(&foreign.table), None, cascade)?;
+        self.disown_sequences(&gone)
     }
 
     /// Drops the chosen foreign keys of all tables but one.
@@ -165,7 +122,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn disown_sequences(&mut self, dropped: &HashSet<ObjectId>) -> Result<()> {
+    fn disown_sequences(&mut self, dropped: &BTreeSet<ObjectId>) -> Result<()> {
         let owns_some = |table: &&Arc<Table>| table.sequences.iter().any(|owned| dropped.contains(&owned.sequence));
         for old in self.catalog.tables().filter(owns_some).cloned().collect::<Vec<_>>() {
             let mut new = Table::clone(&old);
@@ -173,31 +130,6 @@ impl Binder<'_> {
                 let message =
                     format!("cannot drop a sequence that an identity column of table {} requires", old.name.name);
                 return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
-            }
-            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
-        }
-        Ok(())
-    }
-
-    /// A default or a check depends on a function that it calls, and on a relation or schema that it names as a `regclass` or `regnamespace`.
-    pub(super) fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
-        let depends = |definition: &Definition| {
-            definition
-                .relations()
-                .chain(definition.schemas())
-                .chain(definition.routines())
-                .any(|id| dropped.contains(&id))
-        };
-        let has_dependents = |table: &&Arc<Table>| {
-            let defaults = table.columns.iter().flat_map(|column| &column.default);
-            defaults.chain(table.checks.iter().map(|check| &check.condition)).any(depends)
-        };
-        for old in self.catalog.tables().filter(has_dependents).cloned().collect::<Vec<_>>() {
-            self.cascade_to(&format!("a default or check of table {}", old.name.name), cascade)?;
-            let mut new = Table::clone(&old);
-            new.checks.retain(|check| !depends(&check.condition));
-            for column in &mut new.columns {
-                column.default.take_if(|default| depends(default));
             }
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }

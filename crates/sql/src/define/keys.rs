@@ -132,9 +132,9 @@ impl Binder<'_> {
     pub(super) fn add_constraint(&mut self, table: &mut Table, definition: &ConstraintDefinition) -> Result<()> {
         let name = definition.name.as_deref();
         match &definition.rule {
-            ConstraintRule::Check { condition, is_unvalidated } => {
+            ConstraintRule::Check { condition, is_unvalidated, is_uninherited } => {
                 let condition = self.define_check(table, condition)?;
-                self.add_check(table, name, condition, *is_unvalidated)
+                self.add_check(table, name, condition, *is_unvalidated, *is_uninherited)
             }
             ConstraintRule::Key(columns, key) => {
                 check_distinct_columns(columns)?;
@@ -156,13 +156,15 @@ impl Binder<'_> {
         name: Option<&str>,
         condition: Definition,
         is_unvalidated: bool,
+        is_uninherited: bool,
     ) -> Result<()> {
         name.map_or(Ok(()), |name| check_constraint_name(table, name))?;
         let used = table.columns.iter().filter(|column| condition.checks_column(column.number));
         let only = Vec::from_iter(used.exactly_one().ok().map(|column| column.name.clone()));
         let derived = || derived_name(&table.name.name, &only, "check", |name| has_constraint(table, name));
         let name = name.map_or_else(derived, str::to_owned);
-        table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition, is_unvalidated });
+        let is_uninherited = is_uninherited && version::allows(FormatVersion::V2);
+        table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition, is_unvalidated, is_uninherited });
         Ok(())
     }
 

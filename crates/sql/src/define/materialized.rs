@@ -37,7 +37,7 @@ impl Binder<'_> {
         refuse(is_temporary || create.unlogged, "a materialized view that is or reads a temporary or unlogged table")?;
 
         let column = |field: &Field| {
-            let (ty, second_digits) = binder.declared_type(field.column);
+            let (ty, second_digits) = binder.columns.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let materialized = Some(Materialized { query, is_populated: *with_data });

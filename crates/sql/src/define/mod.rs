@@ -37,7 +37,7 @@ impl Binder<'_> {
     fn change(&mut self, change: CatalogChange) -> Result<()> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
-            CatalogChange::Drop(id) => self.lock(*id, LockMode::Exclusive),
+            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => self.lock(*id, LockMode::Exclusive),
             CatalogChange::DropSchema { name } if let Some(id) = self.catalog.schema_id(name) => {
                 self.lock(id, LockMode::Exclusive);
             }

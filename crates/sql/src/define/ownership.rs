@@ -59,11 +59,11 @@ impl Binder<'_> {
         let is_dropped = |relation: &&Relation| {
             self.is_owned_by(relation.id(), &roles) || cascade && schemas.contains(&relation.name().schema)
         };
-        self.drop_relations(self.catalog.relations().filter(is_dropped).map(Relation::id).collect(), cascade)?;
+        let relations = self.catalog.relations().filter(is_dropped).map(Relation::id);
         let routines = self.catalog.routines();
         let routines =
             routines.filter(|it| self.is_owned_by(it.id, &roles) || cascade && schemas.contains(&it.name.schema));
-        self.drop_routines(&routines.map(|routine| routine.id).collect(), cascade)?;
+        self.drop_relations(relations.chain(routines.map(|routine| routine.id)).collect(), cascade)?;
         self.drop_schemas(schemas, cascade)?;
 
         let revoke = Edit { verb: GrantVerb::Revoke, privileges: Privileges::all(), grantees: roles.clone() };

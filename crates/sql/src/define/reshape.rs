@@ -24,6 +24,8 @@ use crate::{Assertion, Reshape, Statement};
 pub(super) struct RowChanges<'a> {
     /// The columns whose values are computed anew: by a USING clause, or else by a cast or, if new, by their defaults.
     pub computed: BTreeMap<ColumnNumber, Option<&'a ast::Expr>>,
+    /// What the old rows get in a new column: its default as it was added, whatever the statement makes of that later.
+    pub first_values: BTreeMap<ColumnNumber, Expr>,
     pub reorganizes: bool,
 }
 
@@ -115,7 +117,7 @@ impl Binder<'_> {
                     self.in_level(level, |binder| binder.scalar(using))?
                 }
                 (_, Some((_, field))) => field.column.into(),
-                (Some(None), None) => self.default_in(new, column)?,
+                (Some(None), None) => rows.first_values[&column.number].clone(),
                 (None, None) => Expr::Literal(column.missing.clone(), column.ty),
             };
             let value = assign(value, column, "expression").map_err(|error| match error.state {

@@ -1,6 +1,5 @@
 //! CREATE, ALTER and DROP of functions and procedures.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -8,7 +7,7 @@ use model::catalog::{
     CatalogChange, Language, ObjectClass, Parameter, ParameterMode, Privileges, Relation, Returns, Routine,
     SignatureType, Volatility,
 };
-use model::{LockMode, ObjectId, Result, SqlError, SqlState};
+use model::{LockMode, Result, SqlError, SqlState};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
@@ -239,7 +238,7 @@ impl Binder<'_> {
     }
 
     pub fn drop_named_routines(&mut self, names: &[RoutineName], if_exists: bool, cascade: bool) -> Result<Statement> {
-        let mut ids = HashSet::new();
+        let mut ids = Vec::new();
         for name in names {
             match self.find_routine(name) {
                 Ok(routine) => {
@@ -247,7 +246,7 @@ impl Binder<'_> {
                     if !schema.is_some_and(|schema| self.catalog.owns(self.user(), schema)) {
                         self.require_owner(routine.id)?;
                     }
-                    ids.insert(routine.id);
+                    ids.push(routine.id);
                 }
                 Err(error) => {
                     let is_missing = matches!(error.state, SqlState::UNDEFINED_FUNCTION | SqlState::UNDEFINED_OBJECT);
@@ -255,42 +254,12 @@ impl Binder<'_> {
                 }
             }
         }
-        self.drop_routines(&ids, cascade)?;
+        self.drop_relations(ids, cascade)?;
         Ok(self.defined(match names[0].is_procedure {
             Some(true) => "DROP PROCEDURE",
             Some(false) => "DROP FUNCTION",
             None => "DROP ROUTINE",
         }))
-    }
-
-    pub(super) fn drop_routines(&mut self, ids: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let calls_any = |it: &&Relation| it.query().is_some_and(|query| query.routines().any(|id| ids.contains(&id)));
-        let views: Vec<_> = self.catalog.relations().filter(calls_any).cloned().collect();
-        for view in &views {
-            self.cascade_to(&format!("{} {}", view.noun(), view.name().name), cascade)?;
-        }
-        self.drop_relations(views.iter().map(Relation::id).collect(), cascade)?;
-        self.drop_expressions_naming(ids, cascade)?;
-        for &id in ids.iter().sorted() {
-            if self.catalog.routine(id).is_some() {
-                self.lock(id, LockMode::Exclusive);
-                self.change(CatalogChange::DropRoutine(id))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A function depends on the relation whose rows it returns.
-    pub(super) fn drop_routines_returning(&mut self, relations: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
-        let depends = |it: &&Arc<Routine>| matches!(it.returns, Returns::Row(id) if relations.contains(&id));
-        let routines: Vec<_> = self.catalog.routines().filter(depends).cloned().collect();
-        for routine in &routines {
-            self.cascade_to(&format!("function {}", routine.signature()), cascade)?;
-        }
-        self.drop_routines(&routines.iter().map(|routine| routine.id).collect(), cascade)
     }
 }
 

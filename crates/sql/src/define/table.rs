@@ -140,7 +140,7 @@ impl Binder<'_> {
         let (plan, fields) = self.materialize(rows)?;
         fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
         let column = |field: &Field| {
-            let (ty, second_digits) = self.declared_type(field.column);
+            let (ty, second_digits) = self.columns.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let columns: Vec<_> = fields.iter().map(column).collect();
@@ -164,17 +164,6 @@ impl Binder<'_> {
         let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
         self.finish_write(verb, table, count, false)
-    }
-
-    /// The type of a table's or view's column that is made from a query's, and its digits of a second. PostgreSQL limits
-    /// the digits only of a number that is copied from a column, or cast.
-    pub(super) fn declared_type(&self, column: expr::Column) -> (Type, Option<u8>) {
-        let ty = column.ty;
-        match (ty.element().unwrap_or(ty), self.declared_places.get(&column.into())) {
-            (Type::Decimal { .. }, None) => (ty.unconstrained(), None),
-            (Type::Decimal { .. }, _) => (ty, None),
-            (_, places) => (ty, places.copied()),
-        }
     }
 
     pub(super) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
@@ -247,8 +236,11 @@ impl Binder<'_> {
                 )?;
             }
         }
+        // A partition's columns may be in an order of its own.
+        table.next_column = table.columns.iter().map(|column| column.number.next()).fold(table.next_column, Ord::max);
         for check in model.checks.iter().filter(|_| including.constraints) {
-            self.add_check(table, Some(&check.name), check.condition.renumbered(|number| numbers[&number]), false)?;
+            let condition = check.condition.renumbered(|number| numbers[&number]);
+            self.add_check(table, Some(&check.name), condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), index.key)?;

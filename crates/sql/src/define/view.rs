@@ -1,6 +1,6 @@
 //! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use model::catalog::{Relation, TableColumn, View};
@@ -27,7 +27,7 @@ impl Binder<'_> {
 
         let column = |(number, field): (u16, &Field)| {
             let (number, name, (ty, second_digits)) =
-                (ColumnNumber(number), field.name.clone(), binder.declared_type(field.column));
+                (ColumnNumber(number), field.name.clone(), binder.columns.declared_type(field.column));
             TableColumn { number, name, ty, second_digits, not_null: false, default: None, missing: Value::Null }
         };
         let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
@@ -54,7 +54,7 @@ impl Binder<'_> {
                 let new = view(old.id);
                 self.check_replacement(&old, &fields)?;
                 check_same_digits(&old, &new)?;
-                refuse(self.depends_on_itself(&new), "a view that depends on itself")?;
+                refuse(self.catalog.leads_to(&new.query, new.id), "a view that depends on itself")?;
                 let collations = self.collations_of(&new)?;
                 // A column may not change its collation, and which column has which is not known.
                 refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
@@ -69,17 +69,6 @@ impl Binder<'_> {
         let mut binder = self.describing();
         binder.expand_view(view)?;
         Ok(binder.stored_collations)
-    }
-
-    fn depends_on_itself(&self, view: &View) -> bool {
-        let mut pending: Vec<_> = view.query.relations().collect();
-        let mut seen = HashSet::new();
-        while let Some(id) = pending.pop() {
-            if let (true, Some(query)) = (seen.insert(id), self.catalog.get(id).and_then(Relation::query)) {
-                pending.extend(query.relations());
-            }
-        }
-        seen.contains(&view.id)
     }
 
     /// Other views may read this one, so it can only gain columns at its end.

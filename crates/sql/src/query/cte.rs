@@ -4,7 +4,7 @@
 //! their uses have been counted: one used once takes the place of its scan, so that the planner can see through it.
 //! A definition that writes is always run, once and in full, before the rest of the statement.
 
-use expr::{Column, Expr};
+use expr::Column;
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -165,7 +165,9 @@ impl Binder<'_> {
                 padded @ Type::Char(_) => padded,
                 other => other.unconstrained(),
             };
-            fields.push(self.field(name.clone(), ty));
+            let field = self.field(name.clone(), ty);
+            self.columns.set_modifier(field.column, self.modifier_of_column(output));
+            fields.push(field);
         }
         rename_fields(&mut fields, alias, "WITH query")?;
         Ok(fields)
@@ -195,10 +197,12 @@ impl Binder<'_> {
                     .hint("Cast the output of the non-recursive term to the correct type."));
             }
         }
-        let declares_digits =
-            |output: &Expr| matches!(output.ty(), Type::Decimal { .. }) && self.declared_places.contains_key(output);
-        for ((column, first), (_, later)) in seed.outputs.iter().zip(&step.outputs) {
-            if declares_digits(first) && declares_digits(later) && first.ty() != later.ty() {
+        for (((column, first), (_, later)), field) in seed.outputs.iter().zip(&step.outputs).zip(&fields) {
+            let modifiers = [first, later].map(|output| self.modifier_of_column(output));
+            self.columns.set_modifier(field.column, crate::modifiers::agreed(modifiers));
+            if let [Some((first @ Type::Decimal { .. }, _)), Some((later, _))] = modifiers
+                && first != later
+            {
                 let message = format!("recursive query \"{name}\" changes the precision or scale of \"{column}\"");
                 return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
             }

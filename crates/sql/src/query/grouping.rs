@@ -7,8 +7,7 @@ use std::collections::HashSet;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::{Itertools, izip};
-use model::catalog::Timing;
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, ScanColumn};
 
 use super::ordering::Targets;
@@ -252,7 +251,11 @@ impl Binder<'_> {
         let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
         let dependent = if sets.len() == 1 { self.determined_by(&keys, &plan) } else { Vec::new() };
-        let any_value = |column: Column| (column.into(), self.any_value(column.into(), &mut aggregates).into());
+        let any_value = |(column, table): (Column, ObjectId)| {
+            let value = self.any_value(column.into(), &mut aggregates);
+            self.recorder.iter_mut().for_each(|recorder| _ = recorder.determined.insert(value.id, table));
+            (column.into(), value.into())
+        };
         let mut replacements: Vec<_> = dependent.into_iter().map(any_value).collect();
         let is_degenerate = keys.is_empty() && aggregates.is_empty();
         let plan = if is_degenerate && self.may_discard(&plan) { Logical::unit() } else { plan.extend(computed) };
@@ -304,13 +307,12 @@ impl Binder<'_> {
     }
 
     /// The other columns that are used of each table whose primary key is among the keys. A hint proves nothing.
-    fn determined_by(&self, keys: &[Expr], plan: &Logical) -> Vec<Column> {
+    fn determined_by(&self, keys: &[Expr], plan: &Logical) -> Vec<(Column, ObjectId)> {
         let mut determined = Vec::new();
         plan.visit(&mut |node| {
             let Logical::Scan(scan) = node else { return };
             let table = &scan.table;
-            let primary = table.primary_key().filter(|key| table.enforces(key) && key.timing() == Timing::Immediate);
-            let Some(primary) = primary else { return };
+            let Some(primary) = table.determining_key() else { return };
             let is_key = |column: &Column| keys.contains(&(*column).into());
             let is_grouped = |number| {
                 let is_it = |source: &ScanColumn| matches!(source, ScanColumn::Stored(it) if it.number == number);
@@ -318,10 +320,11 @@ impl Binder<'_> {
             };
             if primary.columns.iter().copied().all(is_grouped) {
                 let others = scan.columns.iter().map(|(column, _)| *column).filter(|column| !is_key(column));
-                determined.extend(others.filter(|column| self.usage.columns.contains(&column.id)));
+                let used = others.filter(|column| self.usage.columns.contains(&column.id));
+                determined.extend(used.map(|column| (column, table.id)));
             }
         });
-        determined.retain(|column| plan.outputs().contains(column));
+        determined.retain(|(column, _)| plan.outputs().contains(column));
         determined
     }
 
@@ -358,6 +361,7 @@ impl Binder<'_> {
 
     fn any_value(&mut self, value: Expr, aggregates: &mut Vec<(Column, Aggregate)>) -> Column {
         let column = self.columns.add(value.to_sql(&|id| self.columns.name(id).to_owned()), value.ty());
+        self.columns.set_modifier(column, self.modifier_of_column(&value));
         aggregates.push((column, Aggregate::new(AggregateFunction::AnyValue, vec![value], column.ty)));
         column
     }
@@ -383,6 +387,9 @@ impl Binder<'_> {
         for expr in exprs {
             // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
             expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..))));
+            if self.recorder.is_some() {
+                expr.visit(&mut |part| self.record_shown(part));
+            }
             for id in expr.columns() {
                 if grouped.lost.contains(&id)
                     && let Some(mut value) = self.level().merged_columns.get(&id).cloned()
@@ -409,7 +416,7 @@ impl Binder<'_> {
         if let Deferred::Subquery { plan, .. } = deferred {
             let mut replacement = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && key.as_column().is_some());
-                found.map(|(_, new)| new.clone())
+                found.map(|(_, new)| new.clone()).inspect(|new| self.record_shown(new))
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
             if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {

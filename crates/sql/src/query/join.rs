@@ -7,6 +7,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::from::FromItem;
 use crate::binder::Binder;
+use crate::modifiers::agreed;
 use crate::scope::{Clause, Field, Presence, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::syntax::ast::{JoinConstraint, Preserved};
 
@@ -105,8 +106,10 @@ impl Binder<'_> {
                 Preserved::Right => coerced(right)?,
                 Preserved::Both => Expr::Coalesce(vec![coerced(left)?, coerced(right)?]),
             };
-            let column = value.as_column().unwrap_or_else(|| {
-                let column = self.columns.add(name, ty);
+            let modifier = agreed([left, right].map(|side| self.columns.modifier(side)));
+            let column = value.as_column().filter(|side| self.columns.modifier(*side) == modifier).unwrap_or_else(|| {
+                let column = self.columns.add(name, value.ty());
+                self.columns.set_modifier(column, modifier);
                 self.level().merged_columns.insert(column.id, value.clone());
                 computed.push((column, value));
                 column

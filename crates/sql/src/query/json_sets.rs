@@ -64,15 +64,17 @@ impl Binder<'_> {
             (self.attach(Logical::unit(), [&json])?, json, with_ordinality.then(|| Expr::bigint(1)))
         };
         let mut values = Vec::new();
+        let mut modifiers = Vec::new();
         for (key, NamedType { ty: to, second_digits }) in columns {
             let args = vec![self.copy_of(&object)?, Expr::Literal(Value::Text(key.clone()), Type::Text)];
             let value = round_time(expr::call_as(&format!("({ty}_to_record)"), args, to)?, second_digits)?;
-            self.note_declared(&value, second_digits);
+            modifiers.push(Some((to, second_digits)));
             values.push((key, value));
         }
         values.extend(ordinality.map(|ordinality| ("ordinality".to_owned(), ordinality)));
         let computed: Vec<_> =
             values.iter().map(|(name, value)| (self.column_for(name, value), value.clone())).collect();
+        computed.iter().zip(modifiers).for_each(|((column, _), modifier)| self.columns.set_modifier(*column, modifier));
         let fields =
             values.into_iter().zip(&computed).map(|((name, _), &(column, _))| Field { name, column }).collect();
         Ok((plan.extend(computed), Source { name: vec![name.to_owned()], ..Source::anonymous(fields) }))
@@ -90,8 +92,8 @@ impl Binder<'_> {
         let is_null = **base == ast::Expr::Literal(ast::Literal::Null) && !row_type.is_array && definitions.is_empty();
         let relation = self.row_type(row_type).filter(|_| is_null).ok_or_else(unsupported)?;
         refuse(self.recorder.is_some(), &format!("{name} in a view"))?;
-        let columns = relation
-            .columns()
+        let columns = relation.own_columns();
+        let columns = columns
             .iter()
             .map(|column| (column.name.clone(), NamedType { ty: column.ty, second_digits: column.second_digits }));
         Ok((columns.collect(), std::slice::from_ref(json)))

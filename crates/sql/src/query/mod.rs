@@ -22,6 +22,7 @@ use plan::logical::{Logical, Query};
 
 use crate::binder::Binder;
 use crate::deferred::Deferred;
+use crate::modifiers::agreed;
 use crate::refusal::refuse;
 use crate::scalar::{is_expansion, resolve_unknown, unify_in_place};
 use crate::scope::{Clause, Field, Level, Source, columns_of};
@@ -80,6 +81,8 @@ impl Binder<'_> {
         for position in 0..rows[0].len() {
             let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect())?;
             fields.push(self.field(format!("column{}", position + 1), ty));
+            let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
+            self.columns.set_modifier(fields[position].column, modifier);
         }
         rows.iter_mut().try_for_each(|row| self.record_row(row))?;
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))

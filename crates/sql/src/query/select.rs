@@ -6,6 +6,7 @@
 
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
+use plan::Modifier;
 use plan::logical::Logical;
 
 use super::Rows;
@@ -16,6 +17,8 @@ use crate::set_functions::Set;
 use crate::syntax::{ast, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;
+
+type Outputs = Vec<(String, Expr)>;
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
@@ -29,7 +32,7 @@ impl Binder<'_> {
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
             binder.define_windows(&select.windows)?;
-            let outputs = binder.select_list(&select.outputs)?;
+            let (outputs, modifiers) = binder.select_list_with_modifiers(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
@@ -76,7 +79,12 @@ impl Binder<'_> {
                 plan = binder.distinct_on_before_sets(plan, &mut targets, &sets)?;
                 plan = binder.plan_nested_sets(plan, sets)?;
             }
-            binder.deliver(plan, targets, ordering)
+            let rows = binder.deliver(plan, targets, ordering)?;
+            // An output may be a column of FROM, of which nothing else can be seen from here on.
+            for ((_, output), modifier) in rows.outputs.iter().zip(modifiers) {
+                output.as_column().inspect(|column| binder.columns.set_modifier(*column, modifier));
+            }
+            Ok(rows)
         })
     }
 
@@ -98,24 +106,39 @@ impl Binder<'_> {
     }
 
     pub fn select_list(&mut self, items: &[ast::Output]) -> Result<Vec<(String, Expr)>> {
+        Ok(self.select_list_with_modifiers(items)?.0)
+    }
+
+    fn select_list_with_modifiers(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Option<Modifier>>)> {
         let mut outputs = Vec::new();
+        let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {
             if let ast::Expr::Star(qualifier) = item {
-                outputs.extend(self.wildcard(item, qualifier)?);
+                let fields = self.wildcard(item, qualifier)?;
+                let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
+                modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
+                    Expr::Column(column) => self.columns.modifier(*column),
+                    _ => self.modifier_of_variable(record?, field),
+                }));
+                outputs.extend(fields);
             } else if is_expansion(item) {
-                outputs.extend(self.expansion(item)?);
+                for (name, value, modifier) in self.expansion(item)? {
+                    outputs.push((name, value));
+                    modifiers.push(modifier);
+                }
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
                 outputs.push((name, bound));
+                modifiers.push(self.modifier_of(item));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
                 return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
             }
         }
-        Ok(outputs)
+        Ok((outputs, modifiers))
     }
 
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {

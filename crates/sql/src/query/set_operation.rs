@@ -11,6 +11,7 @@ use plan::logical::{Logical, Series};
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::modifiers::agreed;
 use crate::scalar::{check_comparable, resolve_unknown, unify_in_place};
 use crate::scope::{Field, columns_of};
 use crate::syntax::ast::{self, SetOperator};
@@ -62,8 +63,10 @@ impl Binder<'_> {
         }
         let mut fields = Vec::new();
         for position in 0..arms[0].outputs.len() {
+            let modifier = agreed(arms.iter().map(|arm| self.modifier_of_column(&arm.outputs[position].1)));
             let ty = unify_in_place(operation, arms.iter_mut().map(|arm| &mut arm.outputs[position].1).collect())?;
             fields.push(self.field(arms[0].outputs[position].0.clone(), ty));
+            self.columns.set_modifier(fields[position].column, modifier);
         }
         let inputs = arms.into_iter().map(|arm| self.conform(arm, &fields)).try_collect()?;
         Ok((Logical::UnionAll { columns: columns_of(&fields), inputs }, fields))

@@ -49,6 +49,12 @@ impl DeclaredType {
         Self { ty, second_digits: None }
     }
 
+    /// That of a query's column.
+    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>) -> Self {
+        let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
+        Self { ty, second_digits }
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         crate::syntax::parse_named_type(text).map(|named| Self { ty: named.ty, second_digits: named.second_digits })
     }
@@ -64,7 +70,7 @@ pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Ve
     let binder = Binder::new(environment, Parameters::Values(&[]));
     let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
     let declared = |it: &TableColumn| (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits });
-    Ok(relation.columns().iter().map(declared).collect())
+    Ok(relation.own_columns().iter().map(declared).collect())
 }
 
 /// A column has an empty name if it is to be named after the function.
@@ -182,6 +188,9 @@ fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[T
 impl Binder<'_> {
     /// The routines that a name may mean, each with the position of its schema in the search path.
     pub fn candidate_routines(&self, name: &str) -> Result<Vec<(Arc<Routine>, usize)>> {
+        if let Some(id) = crate::stored::pinned_routine(name).filter(|_| self.is_in_stored_text()) {
+            return Ok(self.catalog.routine(id).map(|routine| (routine.clone(), 0)).into_iter().collect());
+        }
         let parts: Vec<_> = name.split('.').collect();
         let mut namesakes = self.catalog.routines_named(parts[parts.len() - 1]).peekable();
         // A stored definition qualifies each call of a user's function.

@@ -8,15 +8,16 @@ mod interpreted;
 mod lookup;
 mod once;
 
-use expr::Expr;
+use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{DeclaredType, callee_of, column_types};
 use model::catalog::Returns;
-use model::{Result, SqlError, SqlState};
+use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
+use crate::scalar::round_time;
 use crate::scope::{Clause, Field, Source};
 use crate::syntax::ast;
 use crate::variables::NameConflict;
@@ -78,13 +79,31 @@ impl Binder<'_> {
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
-                let (plan, columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let row_type = call.callee.routine.row_type();
+                let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let plan = self.as_declared(plan, &mut columns, row_type)?;
                 (plan, columns, names)
             }
         };
         names.extend(with_ordinality.then(|| "ordinality".to_owned()));
         let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
         Ok(Some((plan, Source { name: vec![own_name.to_owned()], ..Source::anonymous(fields) })))
+    }
+
+    /// The outputs of a function have no modifiers, unless they are a relation's columns.
+    fn as_declared(&mut self, plan: Logical, columns: &mut [Column], row_type: Option<ObjectId>) -> Result<Logical> {
+        columns.iter().for_each(|column| self.columns.set_modifier(*column, None));
+        let Some(relation) = row_type else { return Ok(plan) };
+        let mut rounded = Vec::new();
+        for (column, stored) in columns.iter_mut().zip(self.catalog.row_columns(relation)?.iter()) {
+            if stored.second_digits.is_some() {
+                let value = round_time((*column).into(), stored.second_digits)?;
+                *column = self.columns.add_like(*column);
+                rounded.push((*column, value));
+            }
+            self.columns.set_modifier(*column, Some((stored.ty, stored.second_digits)));
+        }
+        Ok(if rounded.is_empty() { plan } else { plan.extend(rounded) })
     }
 
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {

@@ -66,7 +66,11 @@ impl Binder<'_> {
         while let Some(step) = path.split_off_first() {
             let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
             value = match step {
-                ast::Access::Field(name) => self.field_of(value, name)?,
+                ast::Access::Field(name) => {
+                    self.record_row_type(step, &value);
+                    self.modifiers.of_field = self.modifier_of_field(&value, name);
+                    self.field_of(value, name)?
+                }
                 ast::Access::AllFields => return Err(SqlError::unsupported("expanding a row with .* in this place")),
                 _ if value.ty() == Type::Jsonb => self.json_subscript(value, step)?,
                 _ if has_more && value.ty().element().is_some() => {

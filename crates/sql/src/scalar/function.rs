@@ -2,6 +2,7 @@
 
 use expr::{Coercion, CompareOp, Expr};
 use itertools::Itertools;
+use model::version::{self, FormatVersion};
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::json::path_operator;
@@ -44,6 +45,10 @@ impl Binder<'_> {
             return Ok(interval);
         }
         let name = call.name.as_str();
+        // Release 0.1 could not read a definition that has these.
+        if self.recorder.is_some() && (name == "median" || name == "decode" && call.args.len() > 2) {
+            version::require(FormatVersion::V2, &format!("{name} in a view, a default or a check"))?;
+        }
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }

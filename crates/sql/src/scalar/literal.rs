@@ -56,7 +56,6 @@ impl Binder<'_> {
         {
             return Ok(Expr::Literal(value, target.ty));
         }
-        self.note_declared(&cast, target.second_digits);
         Ok(cast)
     }
 

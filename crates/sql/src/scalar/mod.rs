@@ -94,6 +94,7 @@ impl Binder<'_> {
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
+        self.note_modifier(expr, &value);
         Ok(self.sharing_keys(expr, value))
     }
 

@@ -4,6 +4,7 @@ use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::Relation;
 use model::{ObjectId, Result, RowShape, SqlError, SqlState, Type, Value};
+use plan::Modifier;
 
 use super::function::wrong_use;
 use super::{is_null, not, resolve_unknown};
@@ -75,7 +76,7 @@ impl Binder<'_> {
         for item in items {
             match item {
                 ast::Expr::Star(name) => fields.extend(self.whole_row(item, name)?),
-                _ if is_expansion(item) => fields.extend(self.expansion(item)?.into_iter().map(|(_, field)| field)),
+                _ if is_expansion(item) => fields.extend(self.expansion(item)?.into_iter().map(|(_, field, _)| field)),
                 _ => fields.push(self.scalar(item)?),
             }
         }
@@ -133,11 +134,12 @@ impl Binder<'_> {
         }
     }
 
-    /// The names and values that `(record).*` stands for.
-    pub fn expansion(&mut self, item: &ast::Expr) -> Result<Vec<(String, Expr)>> {
+    /// The names, values and modifiers that `(record).*` stands for.
+    pub fn expansion(&mut self, item: &ast::Expr) -> Result<Vec<(String, Expr, Option<Modifier>)>> {
         let ast::Expr::Access(root, path) = item else { return Err(SqlError::internal("only a value is expanded")) };
         let record = self.access(root, &path[..path.len() - 1])?;
         self.infer_from(&record);
+        self.record_row_type(&path[path.len() - 1], &record);
         refuse(matches!(record.ty(), Type::Numbered(_)), "expanding a row of _pg_expandarray")?;
         let not_a_record = || wrong_use(format!("type {} is not composite", record.ty()));
         let count = self.shape_of(record.ty()).ok_or_else(not_a_record)?.fields.len();
@@ -148,7 +150,11 @@ impl Binder<'_> {
             fields.push((shape.fields[position].0.clone(), field_at(shape, copy, position)?));
         }
         self.record_expansion(item, &fields);
-        Ok(fields)
+        let with_modifier = |(name, value): (String, Expr)| {
+            let modifier = self.modifier_of_field(&record, &name);
+            (name, value, modifier)
+        };
+        Ok(fields.into_iter().map(with_modifier).collect())
     }
 
     /// Lets a record be compared with one whose fields have other names, if they have the same types.

@@ -32,7 +32,9 @@ impl Binder<'_> {
     fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
         self.check_subquery_is_allowed()?;
         let rows = self.query(query)?;
-        self.materialize(rows)
+        let (plan, fields) = self.materialize(rows)?;
+        self.modifiers.of_subquery = fields.first().and_then(|field| self.columns.modifier(field.column));
+        Ok((plan, fields))
     }
 
     /// The columns of a subquery that may have one row at most.

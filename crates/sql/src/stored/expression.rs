@@ -316,14 +316,29 @@ impl Writer {
     /// One of the fields that `(value).*` stands for.
     pub fn expanded_field(&mut self, root: &Expr, path: &[Access], name: &str) -> Result<()> {
         self.between("(", ")", |w| w.expr(root))?;
-        path[..path.len() - 1].iter().chain([&Access::Field(name.to_owned())]).try_for_each(|step| self.access(step))
+        let (last, earlier) = path.split_last().expect("it ends in a star");
+        earlier.iter().try_for_each(|step| self.access(step))?;
+        self.field(last, name);
+        Ok(())
+    }
+
+    /// A field of a relation's row is one of its columns, and follows it through a rename.
+    fn field(&mut self, step: &Access, name: &str) {
+        let column = self.recorded.row_types.get(&from_ref(step)).and_then(|id| {
+            Some((*id, self.catalog.get(*id)?.columns().iter().find(|column| column.name == name)?.number))
+        });
+        let term = match column {
+            Some((relation, number)) => Term::Column(Some(self.row_type(relation)), number),
+            None => Term::Name(name.to_owned()),
+        };
+        self.sql(".");
+        self.term(term);
     }
 
     fn access(&mut self, step: &Access) -> Result<()> {
         match step {
             Access::Field(name) => {
-                self.sql(".");
-                self.term(Term::Name(name.clone()));
+                self.field(step, name);
                 Ok(())
             }
             Access::AllFields => {

@@ -39,6 +39,18 @@ impl Reader for Exact {
     fn time_zone(&self) -> &str {
         "UTC"
     }
+
+    fn routine_qualifier(&self, routine: ObjectId) -> Option<String> {
+        Some(format!("{ROUTINE_BY_ID}{}", routine.0))
+    }
+}
+
+/// Stored text qualifies a function by this and its id, so that no later overload can take the call. No schema has such a name.
+const ROUTINE_BY_ID: &str = "pg_routine_";
+
+/// The function that a call in stored text means.
+pub(crate) fn pinned_routine(name: &str) -> Option<ObjectId> {
+    name.strip_prefix(ROUTINE_BY_ID)?.split_once('.')?.0.parse().ok().map(ObjectId)
 }
 
 /// It is the pretty form, in which a long sum does not nest too deeply for the grammar.

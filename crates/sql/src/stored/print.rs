@@ -15,6 +15,10 @@ pub trait Reader {
     /// Without a name, a `regclass` or one of its kin is printed as its number.
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String>;
     fn time_zone(&self) -> &str;
+    /// What to qualify a function's name by, in place of its schema.
+    fn routine_qualifier(&self, _routine: ObjectId) -> Option<String> {
+        None
+    }
 }
 
 pub struct Printer<'a> {
@@ -99,7 +103,9 @@ impl Printer<'_> {
                 }
                 Term::Routine(id) => {
                     let name = &self.catalog.routine(*id).ok_or_else(dangling)?.name;
-                    if !self.reader.is_on_search_path(*id) {
+                    if let Some(qualifier) = self.reader.routine_qualifier(*id) {
+                        sql += &format!("{qualifier}.");
+                    } else if !self.reader.is_on_search_path(*id) {
                         sql += &format!("{}.", quote_identifier(&name.schema));
                     }
                     sql += &quote_identifier(&name.name);

@@ -6,13 +6,14 @@
 use std::collections::HashSet;
 use std::ptr::from_ref;
 
+use itertools::Itertools;
 use model::Result;
 use model::catalog::{QualifiedName, RangeEntry, RangeIndex, Relation, Term};
 
 use super::expression::spell_type_name;
 use super::print::UniqueNames;
 use super::writer::{Writer, recorded};
-use crate::scope::Source;
+use crate::scope::{Source, columns_of};
 use crate::syntax::ast::{self, Body, FromSource, GroupingItem, JoinConstraint, Preserved, SetOperator};
 
 impl Writer {
@@ -223,9 +224,35 @@ impl Writer {
             FromSource::Function { name, args, with_ordinality, .. } => {
                 self.function(name, args)?;
                 self.sql_if(*with_ordinality, " WITH ORDINALITY");
-                // A function's column may be named after its alias.
-                self.alias(source()?, alias, true)
+                let routine = notes.routines.get(&name.as_ptr()).and_then(|(id, _)| self.catalog.routine(*id));
+                let relation = routine.and_then(|routine| self.catalog.get(routine.row_type()?)).cloned();
+                let source = source()?;
+                // A whole row has the names that the alias gives it.
+                let is_this = |row: &Source| columns_of(&row.fields) == columns_of(&source.fields);
+                let needs_names = alias.is_some_and(|it| !it.columns.is_empty()) && notes.whole_rows.values().any(is_this);
+                match relation.filter(|_| !needs_names && source.fields.iter().map(|it| &it.name).all_unique()) {
+                    Some(relation) => {
+                        self.rows_of(&relation, source, alias);
+                        Ok(())
+                    }
+                    // A function's column may be named after its alias.
+                    None => self.alias(source, alias, true),
+                }
             }
+        }
+    }
+
+    /// Names a call of a function that returns a relation's rows. Its outputs are kept as that relation's columns are.
+    fn rows_of(&mut self, relation: &Relation, source: &Source, written: Option<&ast::Alias>) {
+        let alias = self.aliases.take(written.map_or(&source.name[0], |written| &written.name));
+        self.sql(" ");
+        self.term(Term::Alias(alias.clone()));
+        let index = self.row_type(relation.id());
+        let columns = relation.own_columns();
+        for (position, field) in source.fields.iter().enumerate() {
+            let stored = columns.get(position).map(|column| Term::Column(Some(index), column.number));
+            let name = stored.unwrap_or_else(|| Term::Name(field.name.clone()));
+            self.references.insert(field.column.id, vec![Term::Name(alias.clone()), Term::Sql(".".to_owned()), name]);
         }
     }
 
@@ -249,8 +276,11 @@ impl Writer {
         self.range_table.push(RangeEntry { relation: relation.id(), alias });
         self.dependencies.insert(relation.id());
         self.term(Term::Relation(index));
-        let stored = relation.columns().iter().map(|column| Term::Column(Some(index), column.number));
-        let hidden = source.hidden.iter().map(|field| (field, Term::Name(field.name.clone())));
+        let columns = relation.own_columns();
+        let stored = columns.iter().map(|column| Term::Column(Some(index), column.number));
+        // A sequence's columns are not in the catalog either.
+        let unstored = source.fields.iter().skip(columns.len()).chain(&source.hidden);
+        let hidden = unstored.map(|field| (field, Term::Name(field.name.clone())));
         for (field, name) in source.fields.iter().zip(stored).chain(hidden) {
             self.references.insert(field.column.id, vec![Term::Qualifier(index), name]);
         }

@@ -136,6 +136,21 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.expansions.insert(node, names())));
     }
 
+    /// Notes the type of a value whose fields a step takes.
+    pub fn record_row_type(&mut self, step: &ast::Access, row: &Expr) {
+        if let Some(relation) = self.shape_of(row.ty()).and_then(|shape| shape.relation) {
+            self.record(|recorder| _ = recorder.row_types.insert(step, relation));
+        }
+    }
+
+    /// Notes that a definition shows a column, which may be one that only a primary key allows beside a grouping.
+    pub fn record_shown(&mut self, value: &Expr) {
+        self.record(|recorder| {
+            let table = value.as_column().and_then(|column| recorder.determined.get(&column.id));
+            recorder.keyed_tables.extend(table);
+        });
+    }
+
     pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {
         let Some(recorder) = &mut self.recorder else { return };
         recorder.labels.insert(output, label.to_owned());

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::rc::Rc;
 
 use expr::{ColumnId, Expr};
-use model::catalog::{Catalog, Definition, RangeEntry, Term};
+use model::catalog::{Catalog, Definition, RangeEntry, RangeIndex, Term};
 use model::{ObjectId, Result, SqlError};
 
 use super::expression::spell_type;
@@ -56,7 +56,19 @@ impl Writer {
             range_table: self.range_table.into(),
             terms: self.terms.into(),
             dependencies: self.dependencies.into_iter().collect(),
+            keyed_tables: self.recorded.keyed_tables.iter().copied().collect(),
         }
+    }
+
+    /// The entry by which the fields of a relation's rows are kept by number.
+    pub fn row_type(&mut self, relation: ObjectId) -> RangeIndex {
+        let entry = RangeEntry::row_type(relation);
+        self.dependencies.insert(relation);
+        let position = self.range_table.iter().position(|known| *known == entry).unwrap_or_else(|| {
+            self.range_table.push(entry);
+            self.range_table.len() - 1
+        });
+        RangeIndex(position as u32)
     }
 
     pub fn sql(&mut self, text: &str) {

@@ -20,14 +20,44 @@ impl Taken {
     }
 }
 
+/// `pg_dump` writes an external table as a foreign one, whose options hold its clauses. This gives the statement that
+/// made it, and whether it owns its log.
+fn from_dump(text: &Text) -> Result<Option<(Text<'static>, bool)>> {
+    const START: &str = "create foreign table";
+    const SERVER: &str = "server gp_exttable_fdw options";
+    let name = START.split(' ').count();
+    let Some(server) = text.has_words(0, START).then(|| text.find(name + 1, SERVER)).flatten() else { return Ok(None) };
+    let mut reader = Reader { text, position: server, first_words: SERVER };
+    reader.expect(SERVER)?;
+    let options = reader.list(|reader| Ok((reader.identifier()?, reader.string()?)))?;
+    reader.expect_end()?;
+    let option = |name: &str| options.iter().find(|(given, _)| given == name).map(|(_, value)| value.as_str());
+    let clauses = option("clauses").ok_or_else(|| SqlError::unsupported("a foreign table"))?;
+    let kind = if option("is_writable") == Some("true") { "WRITABLE" } else { "READABLE" };
+    let sql = format!("CREATE {kind} EXTERNAL TABLE {} {clauses}", text.between(name..server));
+    let (sql, tokens) = grammar::scan(&sql)?;
+    if tokens.iter().any(|token| token.is_semicolon()) {
+        return Err(syntax_error("syntax error at or near \";\""));
+    }
+    Ok(Some((Text { sql: sql.into_owned().into(), tokens }, option("owns_log") == Some("true"))))
+}
+
 pub(super) fn take_from(text: &mut Text) -> Result<Option<Taken>> {
+    let mut owns_log = false;
+    if let Some(restored) = from_dump(text)? {
+        (*text, owns_log) = restored;
+    }
+    if text.has_words(0, "comment on foreign table") {
+        text.remove(std::slice::from_ref(&(2..3)));
+    }
     let mut reader = Reader { text, position: 0, first_words: "external" };
     let is_create = reader.eat("create");
     if !is_create && !reader.eat("drop") && !reader.eat("alter") {
         return Ok(None);
     }
     let is_writable = is_create && !reader.eat("readable") && reader.eat("writable");
-    if !reader.eat("external") {
+    let is_foreign = !is_create && reader.sees("foreign table");
+    if !reader.eat(if is_foreign { "foreign" } else { "external" }) {
         return Ok(None);
     }
     if is_create && reader.sees("web") {
@@ -47,7 +77,7 @@ pub(super) fn take_from(text: &mut Text) -> Result<Option<Taken>> {
         let start = reader.text.siblings(reader.position).nth(2).filter(|_| reader.sees("("));
         reader.position = start.ok_or_else(|| reader.unexpected())?;
         let start = reader.position;
-        definition = Some(read_definition(&mut reader, is_writable)?);
+        definition = Some(ExternalDefinition { owns_log, ..read_definition(&mut reader, is_writable)? });
         taken.push(start..reader.position);
     }
     text.remove(&taken);
@@ -80,7 +110,7 @@ fn read_definition(reader: &mut Reader, is_writable: bool) -> Result<ExternalDef
     } else if !is_writable {
         return Err(syntax_error("readable external tables can't specify a DISTRIBUTED BY clause"));
     }
-    Ok(ExternalDefinition { locations, is_writable, options, rejects })
+    Ok(ExternalDefinition { locations, is_writable, options, rejects, owns_log: false })
 }
 
 fn read_option(reader: &mut Reader) -> Result<(String, Vec<String>)> {

@@ -17,15 +17,7 @@ const MOST_LEVELS: usize = 16;
 pub(super) fn partition_by(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
     reader.expect("partition by")?;
     let key = reader.partition_key()?;
-    let mut sublevels = Vec::new();
-    while reader.eat("subpartition by") || reader.eat(", subpartition by") {
-        let key = reader.partition_key()?;
-        let has_template = reader.eat("subpartition template") || reader.eat(", subpartition template");
-        sublevels.push((key, if has_template { reader.elements(0)? } else { Vec::new() }));
-    }
-    if sublevels.len() > MOST_LEVELS {
-        return Err(too_complex());
-    }
+    let sublevels = reader.sublevels()?;
     let elements = if reader.sees("(") { reader.elements(0)? } else { Vec::new() };
     match extensions.partition_by.replace(PartitionBy { key, sublevels, elements }) {
         Some(_) => Err(syntax_error("only one PARTITION BY clause is allowed")),
@@ -45,7 +37,7 @@ pub(super) fn alter_table(text: &Text) -> Option<Result<Command>> {
     let has_verb = ["add", "alter", "drop", "exchange", "rename", "split", "truncate"].iter().any(|it| reader.sees(it));
     let has_noun = ["partition", "default partition"].iter().any(|it| text.has_words(reader.position + 1, it));
     let is_column = ["drop partition cascade", "drop partition restrict"].iter().any(|it| reader.sees(it));
-    if !(has_verb && has_noun && !is_column || reader.sees("set subpartition template")) {
+    if !(has_verb && has_noun && !is_column || reader.sees("set subpartition")) {
         return None;
     }
     let read = || {
@@ -62,6 +54,16 @@ pub(super) fn alter_table(text: &Text) -> Option<Result<Command>> {
 }
 
 impl Reader<'_> {
+    fn sublevels(&mut self) -> Result<Vec<(PartitionKey, Vec<Element>)>> {
+        let mut sublevels = Vec::new();
+        while self.eat("subpartition by") || self.eat(", subpartition by") {
+            let key = self.partition_key()?;
+            let has_template = self.eat("subpartition template") || self.eat(", subpartition template");
+            sublevels.push((key, if has_template { self.elements(0)? } else { Vec::new() }));
+        }
+        if sublevels.len() > MOST_LEVELS { Err(too_complex()) } else { Ok(sublevels) }
+    }
+
     fn partition_key(&mut self) -> Result<PartitionKey> {
         refuse(self.sees("hash"), "PARTITION BY HASH").map_err(|error| error.hint("Use DISTRIBUTED BY."))?;
         let strategy = match self.identifier()?.as_str() {
@@ -187,6 +189,8 @@ impl Reader<'_> {
             PartitionAction::Exchange(partition, table)
         } else if self.eat("set subpartition template") {
             PartitionAction::SetTemplate(if self.eat("( )") { Vec::new() } else { self.elements(0)? })
+        } else if self.eat("set") {
+            PartitionAction::SetLevels(self.sublevels()?)
         } else {
             self.expect("split")?;
             let partition = self.selector()?;

@@ -184,7 +184,7 @@ const SEQUENCES: System = relation!(information_schema.sequences(13106), |snapsh
 );
 
 fn identity(snapshot: &Snapshot, relation: &Relation, column: &TableColumn) -> Option<(Identity, SequenceOptions)> {
-    let (sequence, identity) = relation.as_table()?.identity(column.number)?;
+    let (sequence, identity) = crate::snapshot::identity_of(relation, column)?;
     Some((identity, snapshot.catalog.sequence(sequence)?.options))
 }
 

@@ -30,21 +30,6 @@ pub const MODULE: Module<Snapshot> = Module {
             oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: InternalChar,
             evttags: TEXT_ARRAY,
         }
-        pg_catalog.pg_extension(3079) {
-            oid: Oid, extname: Name, extowner: Oid, extnamespace: Oid, extrelocatable: Bool, extversion: Text,
-            extconfig: OID_ARRAY, extcondition: TEXT_ARRAY,
-        }
-        pg_catalog.pg_foreign_data_wrapper(2328) {
-            oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: ACL,
-            fdwoptions: TEXT_ARRAY,
-        }
-        pg_catalog.pg_foreign_server(1417) {
-            oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text, srvacl: ACL,
-            srvoptions: TEXT_ARRAY,
-        }
-        pg_catalog.pg_foreign_table(3118) {
-            ftrelid: Oid, ftserver: Oid, ftoptions: TEXT_ARRAY,
-        }
         pg_catalog.pg_opclass(2616) {
             oid: Oid, opcmethod: Oid, opcname: Name, opcnamespace: Oid, opcowner: Oid, opcfamily: Oid, opcintype: Oid,
             opcdefault: Bool, opckeytype: Oid,

@@ -23,9 +23,14 @@ pub const MODULE: Module<Snapshot> = Module {
             description(snapshot, args, true)
         }),
         function("col_description", &[Type::Oid, Type::Int4], Type::Text, |snapshot, args| {
-            let part = |number| if number == 0 { Part::Whole } else { Part::Column(ColumnNumber(number)) };
-            let subject = u16::try_from(args.int(1)).map(|number| Subject::Object(args.object(0), part(number)));
-            Ok(subject.ok().and_then(|subject| snapshot.catalog.comment(subject)).into_value())
+            let stored = |shown| {
+                let relation = snapshot.catalog.get(args.object(0))?;
+                let position = relation.attributes().iter().position(|column| column.number == shown)?;
+                Some(Part::Column(relation.own_columns()[position].number))
+            };
+            let part = |number| if number == 0 { Some(Part::Whole) } else { stored(ColumnNumber(number)) };
+            let subject = u16::try_from(args.int(1)).ok().and_then(part).map(|part| Subject::Object(args.object(0), part));
+            Ok(subject.and_then(|subject| snapshot.catalog.comment(subject)).into_value())
         }),
     ],
 };
@@ -44,7 +49,10 @@ impl Address {
             Subject::Role(role) => whole(&PG_AUTHID, ObjectId(role.0)),
             Subject::Object(DATABASE, _) => whole(&PG_DATABASE, DATABASE),
             Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
-            Subject::Object(object, Part::Column(column)) => Address { catalog: &PG_CLASS, object, column },
+            Subject::Object(object, Part::Column(number)) => {
+                let column = snapshot.catalog.get(object).map_or(number, |relation| relation.attribute_number(number));
+                Address { catalog: &PG_CLASS, object, column }
+            }
             Subject::Object(id, Part::Whole) if snapshot.catalog.get(id).is_some() => whole(&PG_CLASS, id),
             Subject::Object(id, Part::Whole) if snapshot.catalog.routine(id).is_some() => whole(&PG_PROC, id),
             Subject::Object(id, Part::Whole) => whole(&PG_NAMESPACE, id),

@@ -6,7 +6,7 @@ use model::catalog::{CheckConstraint, Constraint, ForeignKey, Index, KeyKind, Re
 use model::{ColumnNumber, Result, Value};
 
 use super::{NO_OID, expression};
-use crate::snapshot::constraints;
+use crate::snapshot::{constraints, shown_numbers};
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -65,8 +65,8 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
             as_foreign(constraint).map_or(' ', |foreign| if foreign.options.is_match_full { 'f' } else { 's' }),
         conislocal: Bool = true,
         coninhcount: Int4 = 0,
-        connoinherit: Bool = !matches!(constraint, Constraint::Check(_)),
-        conkey: INT2_ARRAY = numbers(constraint.columns(table.columns())),
+        connoinherit: Bool = !matches!(constraint, Constraint::Check(check) if !check.is_uninherited),
+        conkey: INT2_ARRAY = numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns()))),
         confkey: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.referenced.clone())),
         conpfeqop: OID_ARRAY = NULL,
         conppeqop: OID_ARRAY = NULL,
@@ -105,7 +105,8 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
 
 pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
     let validity = if check.is_unvalidated { " NOT VALID" } else { "" };
-    Some(format!("({}){validity}", expression(snapshot, table, &check.condition, is_pretty)?))
+    let inheritance = if check.is_uninherited { " NO INHERIT" } else { "" };
+    Some(format!("({}){inheritance}{validity}", expression(snapshot, table, &check.condition, is_pretty)?))
 }
 
 fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> Option<String> {

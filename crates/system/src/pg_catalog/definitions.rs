@@ -78,7 +78,8 @@ pub fn view_definition(snapshot: &Snapshot, relation: &Relation, is_pretty: bool
 /// `adbin` and `conbin` are SQL already. Only the pretty form needs the definition that they were printed from.
 fn respelled(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let pretty = snapshot.catalog.get(args.object(1)).filter(|_| args.is_true(2)).and_then(|table| {
-        let defaults = table.columns().iter().flat_map(|column| &column.default);
+        let columns = table.own_columns();
+        let defaults = columns.iter().flat_map(|column| &column.default);
         let mut definitions = defaults.chain(table.checks().iter().map(|check| &check.condition));
         let given = definitions.find(|it| expression(snapshot, table, it, false).into_value() == args.values[0])?;
         expression(snapshot, table, given, true)

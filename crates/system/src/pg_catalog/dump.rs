@@ -1,18 +1,19 @@
 //! What `pg_dump` asks for and few others do.
 
 use expr::{Coercion, Expr};
-use model::catalog::{Grants, ObjectClass, Relation, Table};
+use model::catalog::{Grants, ObjectClass, Relation};
 use model::oids::TYPES;
 use model::{Result, RoleId, SqlError, Type, Value};
 
 use super::NO_OID;
 use super::definitions::distributed_by;
+use super::partitions::subpartition_clauses;
 use super::relations::PG_CLASS;
 use crate::{Args, Module, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
 
-/// A table's one security label is its DISTRIBUTED clause. That is how a dump comes to have it.
+/// A table's security labels are its DISTRIBUTED and SUBPARTITION BY clauses. That is how a dump comes to have them.
 const PROVIDER: &str = "ledgerline";
 const FIRST_CAST: usize = 10_000;
 
@@ -21,32 +22,35 @@ pub const MODULE: Module<Snapshot> = Module {
     functions: &[function("acldefault", &[Type::InternalChar, Type::Oid], Type::ACL, default_acl)],
 };
 
-/// Each table and partition, with the table whose distribution it has.
-fn distributed(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, &Table)> {
-    let tables = snapshot.catalog.relations().filter(|relation| !relation.is_materialized_view());
-    tables.filter_map(|relation| Some((relation, &**snapshot.catalog.root_table(relation.id())?)))
+/// Each table and partition, with each of its labels.
+fn labels(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, String)> {
+    snapshot.catalog.relations().flat_map(|relation| {
+        let root = snapshot.catalog.root_table(relation.id()).filter(|root| root.external.is_none());
+        let levels = relation.as_table().and_then(|table| subpartition_clauses(snapshot, table));
+        root.map(|root| distributed_by(root)).into_iter().chain(levels).map(move |label| (relation, label))
+    })
 }
 
 const PG_SECLABEL: System = relation!(pg_catalog.pg_seclabel(3596), |snapshot|
-    for &(relation, root) in distributed(snapshot) => {
+    for (relation, label) in labels(snapshot) => {
         objoid: Oid = relation.id(),
         classoid: Oid = PG_CLASS.heading.id,
         objsubid: Int4 = 0,
         provider: Text = PROVIDER,
-        label: Text = distributed_by(root),
+        label: Text = label,
     }
 );
 
 const PG_SECLABELS: System = relation!(pg_catalog.pg_seclabels(12099), |snapshot|
-    for &(relation, root) in distributed(snapshot) => {
+    for (relation, label) in labels(snapshot) => {
         objoid: Oid = relation.id(),
         classoid: Oid = PG_CLASS.heading.id,
         objsubid: Int4 = 0,
-        objtype: Text = "table",
+        objtype: Text = relation.noun(),
         objnamespace: Oid = snapshot.schema_of(relation),
         objname: Text = snapshot.spell_relation(relation),
         provider: Text = PROVIDER,
-        label: Text = distributed_by(root),
+        label: Text = label,
     }
 );
 

@@ -6,6 +6,7 @@ use model::catalog::{Bounds, Member, NamedPartition, RangeBound, Relation, Strat
 use model::{ColumnNumber, ObjectId, Registry, Result, Type, Value};
 
 use super::NO_OID;
+use crate::snapshot::shown_numbers;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -69,6 +70,11 @@ impl<'a> Keyed<'a> {
         })
     }
 
+    fn definition(&self) -> String {
+        let names: Vec<_> = self.columns().map(|column| quote_identifier(&column.name)).collect();
+        format!("{} ({})", self.strategy.name().to_uppercase(), names.join(", "))
+    }
+
     fn columns(&self) -> impl Iterator<Item = &'a TableColumn> {
         self.key.iter().filter_map(|number| self.root.columns.iter().find(|column| column.number == *number))
     }
@@ -109,7 +115,7 @@ const PG_PARTITIONED_TABLE: System = relation!(pg_catalog.pg_partitioned_table(3
         partdefid: Oid = (keyed.root.partitioning.children(keyed.branch).find(|it| *it.bounds == Bounds::Default))
             .and_then(|default| default.id)
             .map_or(NO_OID, |id| id.0),
-        partattrs: Int2Vector = array(Type::Int2Vector, keyed.key.iter().copied()),
+        partattrs: Int2Vector = array(Type::Int2Vector, shown_numbers(snapshot, keyed.branch.unwrap_or(keyed.root.id), keyed.key)),
         partclass: OidVector = array(Type::OidVector, keyed.key.iter().map(|_| NO_OID)),
         partcollation: OidVector = array(Type::OidVector, keyed.key.iter().map(|_| NO_OID)),
         partexprs: NodeTree = NULL,
@@ -199,7 +205,10 @@ impl<'a> Spelling<'a> {
     fn bound(&self, bound: &[RangeBound]) -> String {
         let spell = |(bound, column): (&RangeBound, &&TableColumn)| match bound {
             RangeBound::MinValue => "MINVALUE".to_owned(),
-            RangeBound::Value(value) => self.value(value, column.ty),
+            RangeBound::Value(value) => match ceiling(value, column) {
+                Some(value) => self.value(&value, column.ty),
+                None => "MAXVALUE".to_owned(),
+            },
             RangeBound::MaxValue => "MAXVALUE".to_owned(),
         };
         bound.iter().zip(&self.key).map(spell).collect::<Vec<_>>().join(", ")
@@ -255,6 +264,51 @@ impl<'a> Spelling<'a> {
     }
 }
 
+/// The least value of a column that is not below a bound. END INCLUSIVE and START EXCLUSIVE leave a bound just past
+/// a value, which the column's length or precision may not allow, and which would so not read back.
+fn ceiling(bound: &Value, column: &TableColumn) -> Option<Value> {
+    const MICROSECONDS_IN_A_DAY: i128 = 86_400_000_000;
+    match (bound, column.ty, column.second_digits) {
+        (Value::Int(micros), Type::Time, _) if *micros > MICROSECONDS_IN_A_DAY => None,
+        (Value::Int(micros), _, Some(digits)) if i64::try_from(*micros).is_ok_and(|it| it != i64::MIN && it != i64::MAX) => {
+            let unit = 10_i128.pow(6 - u32::from(digits.min(6)));
+            Some(Value::Int(micros + (-micros).rem_euclid(unit)))
+        }
+        (Value::Text(text), Type::Varchar(Some(length)) | Type::Char(Some(length)), _)
+            if text.chars().count() > length as usize =>
+        {
+            let mut kept: String = text.chars().take(length as usize).collect();
+            loop {
+                if let Some(next) = (kept.pop()?..=char::MAX).nth(1) {
+                    return Some(Value::Text(format!("{kept}{next}")));
+                }
+            }
+        }
+        _ => Some(bound.clone()),
+    }
+}
+
+/// A table's SUBPARTITION BY clauses with their templates, if it has any.
+pub(super) fn subpartition_clauses(snapshot: &Snapshot, root: &Table) -> Option<String> {
+    let mut levels = Vec::new();
+    for template in &root.partitioning.templates {
+        let keyed = Keyed { root, branch: None, key: &template.key, strategy: template.strategy };
+        let spelling = Spelling::bare(snapshot, &keyed);
+        let element = |(label, bounds): &(Option<String>, Bounds)| {
+            let name = label.as_ref().map_or(String::new(), |label| format!("SUBPARTITION {} ", quote_identifier(label)));
+            match (spelling.ends(bounds), spelling.list(bounds)) {
+                (Some([start, end]), _) => format!("{name}START ({start}) END ({end})"),
+                (_, Some(values)) => format!("{name}VALUES ({values})"),
+                _ => format!("DEFAULT {}", name.trim_end()),
+            }
+        };
+        levels.push(format!("SUBPARTITION BY {}", keyed.definition()));
+        let elements: Vec<_> = template.partitions.iter().map(element).collect();
+        levels.extend((!elements.is_empty()).then(|| format!("SUBPARTITION TEMPLATE ({})", elements.join(", "))));
+    }
+    (!levels.is_empty()).then(|| levels.join(" "))
+}
+
 fn joined(mut parts: Vec<String>, operator: &str) -> Option<String> {
     if parts.len() > 1 { Some(format!("({})", parts.join(operator))) } else { parts.pop() }
 }
@@ -266,11 +320,7 @@ pub(super) fn partition_bound(snapshot: &Snapshot, relation: &Relation) -> Optio
 }
 
 fn key_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let spell = |keyed: Keyed| {
-        let names: Vec<_> = keyed.columns().map(|column| quote_identifier(&column.name)).collect();
-        format!("{} ({})", keyed.strategy.name().to_uppercase(), names.join(", "))
-    };
-    Ok(Keyed::of(snapshot, args.object(0)).map(spell).into_value())
+    Ok(Keyed::of(snapshot, args.object(0)).map(|keyed| keyed.definition()).into_value())
 }
 
 fn constraint_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {

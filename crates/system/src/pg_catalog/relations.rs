@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use model::catalog::{Distribution, Identity, Index, Relation, TableColumn};
+use model::catalog::{Distribution, Identity, Index, Relation, Routine, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
@@ -15,7 +15,7 @@ use crate::extents::Extent;
 use crate::listing::{is_table, is_view};
 use crate::pg_catalog::{expression, view_definition};
 use crate::row_types::RowType;
-use crate::snapshot::{columns, is_temp_schema};
+use crate::snapshot::{columns, identity_of, is_temp_schema, shown_numbers};
 use crate::{Module, NULL, Snapshot, any_array, array, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -78,21 +78,22 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relpersistence: InternalChar = match relation.as_table() {
             _ if is_temp_schema(&relation.name().schema) => 't',
             Some(table) if table.is_unlogged => 'u',
+            None if relation.as_sequence().is_some()
+                && snapshot.catalog.owner_of_sequence(relation.id()).is_some_and(|(table, _)| table.is_unlogged) => 'u',
             _ => 'p',
         },
         relkind: InternalChar = match relation {
             _ if index.is_some() => 'i',
             _ if relation.is_materialized_view() => 'm',
             Relation::Sequence(_) => 'S',
+            Relation::Table(table) if table.external.is_some() => 'f',
             _ if is_partitioned(snapshot, relation) => 'p',
             _ if is_table(relation) => 'r',
             _ => 'v',
         },
         relnatts: Int2 = match (relation, index) {
             (_, Some(index)) => index.columns.len(),
-            (Relation::Table(table), None) => usize::from(table.next_column.0) - 1,
-            (Relation::Partition(partition), None) => partition.columns.last().map_or(0, |last| last.number.0.into()),
-            (_, None) => relation.columns().len(),
+            (_, None) => attribute_count(relation).into(),
         },
         relchecks: Int2 = if index.is_some() { 0 } else { relation.checks().len() },
         relhasrules: Bool = is_view(relation) || relation.is_materialized_view() && index.is_none(),
@@ -120,12 +121,18 @@ fn modifier(column: &TableColumn) -> i32 {
     column.second_digits.map_or(column.ty.modifier(), i32::from)
 }
 
+/// It counts those that were dropped.
+fn attribute_count(relation: &Relation) -> u16 {
+    match relation.as_table().filter(|table| table.columns.is_sorted_by_key(|column| column.number)) {
+        Some(table) => table.next_column.0 - 1,
+        None => relation.attributes().last().map_or(0, |column| column.number.0),
+    }
+}
+
 /// A relation's columns, with a placeholder for each that was dropped, which has no type.
 fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, TableColumn>)> {
-    let last = relation.columns().last().map_or(0, |column| column.number.0);
-    let count = relation.as_table().map_or(last, |table| table.next_column.0 - 1);
-    let mut live = relation.columns().iter().peekable();
-    (1..=count).map(ColumnNumber).map(move |number| {
+    let mut live = columns([relation].into_iter()).map(|(_, column)| column).peekable();
+    (1..=attribute_count(relation)).map(ColumnNumber).map(move |number| {
         let dropped = || TableColumn {
             number,
             name: format!("........pg.dropped.{}........", number.0),
@@ -135,7 +142,7 @@ fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, T
             default: None,
             missing: NULL,
         };
-        (relation, live.next_if(|column| column.number == number).map_or_else(|| Cow::Owned(dropped()), Cow::Borrowed))
+        (relation, live.next_if(|column| column.number == number).unwrap_or_else(|| Cow::Owned(dropped())))
     })
 }
 
@@ -170,7 +177,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attnotnull: Bool = column.not_null,
         atthasdef: Bool = column.default.is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
-        attidentity: InternalChar = match relation.as_table().and_then(|table| table.identity(column.number)) {
+        attidentity: InternalChar = match identity_of(relation, column) {
             Some((_, Identity::Always)) => "a",
             Some((_, Identity::ByDefault)) => "d",
             None => "",
@@ -216,7 +223,7 @@ const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
 );
 
 /// An object, by the catalog that lists it and its oid there; and the number of one of its columns, or zero.
-type Address = (ObjectId, Option<ObjectId>, u16);
+pub(super) type Address = (ObjectId, Option<ObjectId>, u16);
 
 /// Each is a dependent, what it depends on, and how.
 fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Address, char)> {
@@ -227,19 +234,28 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     found.extend(relation.constraints().map(|it| ((PG_CONSTRAINT.heading.id, Some(it.id()), 0), own, 'a')));
     for owned in relation.owned_sequences() {
         let kind = if owned.identity.is_some() { 'i' } else { 'a' };
-        found.push((class(owned.sequence), (own.0, own.1, owned.column.0), kind));
+        found.push((class(owned.sequence), (own.0, own.1, relation.attribute_number(owned.column).0), kind));
     }
     // `pg_dump` puts a default after the sequences that it names.
-    for (column, default) in relation.columns().iter().filter_map(|column| Some((column, column.default.as_ref()?))) {
+    for (column, default) in relation.attributes().iter().filter_map(|column| Some((column, column.default.as_ref()?))) {
         let address = (PG_ATTRDEF.heading.id, Some(ObjectId(default_id(relation.id(), column))), 0);
         found.push((address, (own.0, own.1, column.number.0), 'a'));
         found.extend(default.relations().map(|id| (address, class(id), 'n')));
     }
+    for check in relation.checks() {
+        let address = (PG_CONSTRAINT.heading.id, Some(check.id), 0);
+        let others = check.condition.relations().filter(|id| *id != relation.id());
+        found.extend(others.map(|id| (address, class(id), 'n')));
+    }
+    let log = relation.as_table().and_then(|table| table.external.as_ref()?.log());
+    found.extend(log.filter(|log| snapshot.catalog.get(*log).is_some()).map(|log| (own, class(log), 'n')));
     let caller = if relation.query().is_some() { rule } else { own };
     found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id), 0), 'n')));
     if let Some(query) = relation.query() {
         found.push((rule, own, 'i'));
         found.extend(query.relations().map(|id| (rule, class(id), 'n')));
+        let keys = query.keyed_tables.iter().filter_map(|id| snapshot.catalog.root_table(*id)?.primary_key());
+        found.extend(keys.map(|key| (rule, (PG_CONSTRAINT.heading.id, Some(key.id), 0), 'n')));
         // As in PostgreSQL, nothing is recorded for the system's own schemas.
         let named: Vec<_> = query.schemas().collect();
         let schemas = snapshot.catalog.schemas().filter(|(_, id)| named.contains(id));
@@ -248,8 +264,24 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     found
 }
 
+/// `pg_dump` puts a function after the table whose rows it returns, and after what its defaults name.
+fn routine_dependencies(snapshot: &Snapshot, routine: &Routine) -> Vec<(Address, Address, char)> {
+    let catalog_of = |id| match snapshot.catalog.get(id) {
+        Some(_) => Some(PG_CLASS.heading.id),
+        None => snapshot.catalog.routine(id).map(|_| PG_PROC.heading.id),
+    };
+    let own = (PG_PROC.heading.id, Some(routine.id), 0);
+    routine.used_objects().filter_map(|id| Some((own, (catalog_of(id)?, Some(id), 0), 'n'))).collect()
+}
+
+fn all_dependencies(snapshot: &Snapshot) -> impl Iterator<Item = (Address, Address, char)> {
+    let of_relations = snapshot.catalog.relations().flat_map(|each| dependencies(snapshot, each));
+    let of_routines = snapshot.catalog.routines().flat_map(|each| routine_dependencies(snapshot, each));
+    of_relations.chain(of_routines).chain(super::external::extension_members(snapshot))
+}
+
 const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
-    for &(dependent, referenced, kind) in snapshot.catalog.relations().flat_map(|each| dependencies(snapshot, each)) => {
+    for &(dependent, referenced, kind) in all_dependencies(snapshot) => {
         classid: Oid = dependent.0,
         objid: Oid = dependent.1,
         objsubid: Int4 = 0,
@@ -329,7 +361,7 @@ const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_poli
         localoid: Oid = *id,
         policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
         numsegments: Int4 = table.segments,
-        distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),
+        distkey: Int2Vector = array(Type::Int2Vector, shown_numbers(snapshot, *id, table.distribution.keys())),
         distclass: OidVector = array(Type::OidVector, table.distribution.keys().iter().map(|_| NO_OID)),
     }
 );

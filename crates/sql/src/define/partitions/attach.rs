@@ -7,12 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Branch, CatalogChange, CheckConstraint, Distribution, Index, NamedPartition, Part, Partition, Partitioning,
-    QualifiedName, Relation, Subject, Table, changed_meanwhile,
+    Branch, CatalogChange, CheckConstraint, Distribution, Index, NamedPartition, OwnColumns, Part, Partition, Partitioning,
+    QualifiedName, Relation, Subject, Table, TableColumn, changed_meanwhile,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::create::check_same_lifetime;
+use super::own_columns::columns_with;
 use super::{Edit, Parent, wrong_object};
 use crate::Assertion;
 use crate::binder::Binder;
@@ -28,13 +29,19 @@ struct Incoming {
 }
 
 impl Incoming {
-    /// Its checks that the partitioned table does not have.
-    fn own_checks(&self, root: &Table) -> Vec<CheckConstraint> {
+    /// Its columns, with the numbers that the partitioned table has for them.
+    fn columns(&self) -> Vec<TableColumn> {
+        let renumbered = |column: &TableColumn| TableColumn { number: self.numbers[&column.number], ..column.clone() };
+        self.table.columns.iter().map(renumbered).collect()
+    }
+
+    /// Its checks, but for those that it will inherit under the same name.
+    fn own_checks(&self, inherited: &[CheckConstraint]) -> Vec<CheckConstraint> {
         let renumbered = |check: &CheckConstraint| CheckConstraint {
             condition: check.condition.renumbered(|number| self.numbers[&number]),
             ..check.clone()
         };
-        let is_own = |check: &CheckConstraint| root.checks.iter().all(|other| other.condition != check.condition);
+        let is_own = |check: &CheckConstraint| inherited.iter().all(|other| other.name != check.name || other.condition != check.condition);
         self.table.checks.iter().map(renumbered).filter(is_own).collect()
     }
 }
@@ -48,7 +55,7 @@ impl Binder<'_> {
         edit: &mut Edit,
     ) -> Result<()> {
         let bounds = self.bounds(bounds, &parent.key, parent.strategy)?;
-        let incoming = self.incoming(parent, name)?;
+        let incoming = self.incoming(parent, name, parent.id())?;
         let table = &incoming.table;
         self.make_room(parent, &table.name.name, &bounds, edit)?;
 
@@ -71,11 +78,12 @@ impl Binder<'_> {
         }
         let within = self.catalog.descendants(table.id);
         let named = NamedPartition {
-            checks: incoming.own_checks(&parent.root),
+            checks: incoming.own_checks(&self.checks_of(parent.id())),
+            own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
             ..parent.named(table.id, table.name.clone(), None)
         };
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
-        self.hand_partitions_to(parent.root.id, &within, |number| incoming.numbers[&number])?;
+        self.hand_partitions(&within, table, &parent.root, |number| incoming.numbers[&number])?;
         self.take_in(&incoming, table.id, edit)
     }
 
@@ -88,14 +96,14 @@ impl Binder<'_> {
         }
         let id = detached.id;
         let within = self.catalog.descendants(id);
-        let table = self.standing_alone(id, id, &detached.name)?;
-        self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(Arc::new(table)))?;
-        self.hand_partitions_to(id, &within, |number| number)?;
+        let table = Arc::new(self.standing_alone(id, id, &detached.name)?);
+        self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(table.clone()))?;
+        self.hand_partitions(&within, &parent.root, &table, |number| number)?;
         edit.change.removed.push(id);
         Ok(())
     }
 
-    /// The two keep their names, ids and grants, and trade their rows and checks.
+    /// The two keep their names, ids, grants and columns, and trade their rows and checks.
     pub(super) fn exchange_partition(
         &mut self,
         parent: &Parent,
@@ -103,15 +111,20 @@ impl Binder<'_> {
         name: &[String],
         edit: &mut Edit,
     ) -> Result<()> {
-        let incoming = self.incoming(parent, name)?;
+        let incoming = self.incoming(parent, name, id)?;
         let table = &incoming.table;
         let all = &parent.root.partitioning;
         refuse(all.branch(id).is_some() || table.partitioning.is_declared(), "exchanging what has subpartitions")?;
         let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
-        let outgoing = self.standing_alone(id, table.id, &table.name)?;
+        let mut outgoing = self.standing_alone(id, table.id, &table.name)?;
+        if let Some(own) = OwnColumns::between(&incoming.columns(), &outgoing.columns) {
+            edit.violations.extend(self.rows_with_nulls(id, &own.not_null)?);
+            outgoing.columns = own.applied_to(&outgoing.columns);
+        }
         self.replace(Relation::Table(table.clone()), Relation::Table(Arc::new(outgoing)))?;
         let old = self.named_partition(id)?;
-        let new = NamedPartition { checks: incoming.own_checks(&parent.root), ..NamedPartition::clone(&old) };
+        let checks = incoming.own_checks(&self.checks_of(parent.id()));
+        let new = NamedPartition { checks, ..NamedPartition::clone(&old) };
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))?;
         let storage =
             if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
@@ -141,7 +154,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn incoming(&mut self, parent: &Parent, name: &[String]) -> Result<Incoming> {
+    /// Those of a table or a partition, and of all that it is in.
+    fn checks_of(&self, id: ObjectId) -> Vec<CheckConstraint> {
+        let holders = self.catalog.ancestors(id).into_iter().rev().chain([id]).filter_map(|id| self.catalog.get(id));
+        holders.flat_map(Relation::checks).cloned().collect()
+    }
+
+    /// It must be NOT NULL wherever `model` is, which is its parent or the partition whose place it takes.
+    fn incoming(&mut self, parent: &Parent, name: &[String], model: ObjectId) -> Result<Incoming> {
         let table = self.table(name)?;
         let root = &parent.root;
         self.require_owner(table.id)?;
@@ -155,7 +175,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, "circular inheritance not allowed"));
         }
         check_same_lifetime(parent, table.name.is_temporary())?;
-        let numbers = matching_columns(&table, root)?;
+        let numbers = matching_columns(&table, &*self.partition_as_table(model)?)?;
         refuse(!table.sequences.is_empty(), "a partition with a sequence of its own")?;
         let is_kept = |own: &Index| {
             let own = Index { columns: own.columns.iter().map(|number| numbers[number]).collect(), ..own.clone() };
@@ -175,7 +195,7 @@ impl Binder<'_> {
         }
         let reads_alike = !is_renumbered
             && table.next_column <= root.next_column
-            && table.columns.iter().zip(&root.columns).all(|(own, other)| own.missing == other.missing);
+            && table.columns.iter().all(|own| root.columns.iter().any(|it| it.number == own.number && it.missing == own.missing));
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
         let lies_alike = table.segments == root.segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
@@ -188,10 +208,7 @@ impl Binder<'_> {
         if let Some(storage) = table.partitioning.only_storage() {
             table.partitioning = Partitioning::single(storage);
         }
-        let holders = [partition].into_iter().chain(self.catalog.ancestors(partition));
-        table
-            .checks
-            .extend(holders.filter_map(|id| self.catalog.partition(id)).flat_map(|it| it.checks.iter().cloned()));
+        table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
         table.foreign_keys.iter_mut().for_each(|foreign| foreign.id = self.fresh_object());
         table.sequences.clear();
@@ -207,15 +224,19 @@ impl Binder<'_> {
         Ok(table)
     }
 
-    fn hand_partitions_to(
+    fn hand_partitions(
         &mut self,
-        table: ObjectId,
         partitions: &[ObjectId],
+        from: &Table,
+        to: &Table,
         number: impl Fn(ColumnNumber) -> ColumnNumber,
     ) -> Result<()> {
         for &id in partitions {
             let old = self.named_partition(id)?;
-            let mut new = NamedPartition { table, ..NamedPartition::clone(&old) };
+            let mut columns = columns_with(old.own.as_ref(), &from.columns);
+            columns.iter_mut().for_each(|column| column.number = number(column.number));
+            let own = OwnColumns::between(&columns, &to.columns);
+            let mut new = NamedPartition { table: to.id, own, ..NamedPartition::clone(&old) };
             new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(&number));
             // Whatever they are in is locked already.
             let change =
@@ -249,15 +270,6 @@ fn matching_columns(table: &Table, root: &Table) -> Result<HashMap<ColumnNumber,
         if column.not_null && !own.not_null {
             return mismatch(format!("column \"{name}\" in child table must be marked NOT NULL"));
         }
-        // No NULL reaches a range, so NOT NULL on a key adds nothing to the bounds.
-        let is_range_key = root.partitioning.strategy == Some(model::catalog::Strategy::Range)
-            && root.partitioning.key.contains(&column.number);
-        let is_stricter = own.not_null && !column.not_null && !is_range_key;
-        let has_own_default = own.default.is_some() && own.default != column.default;
-        refuse(
-            is_stricter || has_own_default,
-            &format!("a partition with its own NOT NULL or default for \"{name}\""),
-        )?;
         numbers.insert(own.number, column.number);
     }
     Ok(numbers)

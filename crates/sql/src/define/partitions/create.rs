@@ -9,7 +9,7 @@ use plan::partitions::compares_as_held;
 use super::{Edit, Parent, invalid_definition, invalid_object, key_columns, wrong_object};
 use crate::Statement;
 use crate::binder::Binder;
-use crate::partition_command::{CreatePartition, PartitionBy, PartitionKey};
+use crate::partition_command::{CreatePartition, Element, PartitionBy, PartitionKey};
 use crate::refusal::refuse;
 use crate::syntax::{ConstraintRule, CreateTable, DistributedBy, TableContent, TableElement, syntax_error};
 
@@ -28,12 +28,7 @@ impl Binder<'_> {
             skipped => return Ok(skipped),
         }
         let plain = self.table(&[name.schema, name.name])?;
-        let mut templates = Vec::new();
-        for (written, elements) in &by.sublevels {
-            let key = partition_key(&plain, written)?;
-            let partitions = self.template(elements, &key_columns(&plain, &key), written.strategy)?;
-            templates.push(Template { key, strategy: written.strategy, partitions });
-        }
+        let templates = self.templates(&plain, &by.sublevels)?;
         let key = partition_key(&plain, &by.key)?;
         let partitioning = Partitioning { key, strategy: Some(by.key.strategy), templates, ..Partitioning::default() };
         let table = Arc::new(Table { partitioning, ..Table::clone(&plain) });
@@ -44,6 +39,23 @@ impl Binder<'_> {
         let planned = self.expand(&by.elements, &parent.key, parent.strategy)?;
         self.add_planned(&parent, planned, 1, &mut edit)?;
         self.reorganized(TAG, edit)
+    }
+
+    fn templates(&mut self, table: &Table, levels: &[(PartitionKey, Vec<Element>)]) -> Result<Vec<Template>> {
+        let mut templates = Vec::new();
+        for (written, elements) in levels {
+            let key = partition_key(table, written)?;
+            let partitions = self.template(elements, &key_columns(table, &key), written.strategy)?;
+            templates.push(Template { key, strategy: written.strategy, partitions });
+        }
+        Ok(templates)
+    }
+
+    pub(super) fn set_levels(&mut self, parent: &Parent, levels: &[(PartitionKey, Vec<Element>)]) -> Result<()> {
+        refuse(parent.branch.is_some() || levels.is_empty(), "this form of ALTER TABLE")?;
+        let mut table = Table::clone(&parent.root);
+        table.partitioning.templates = self.templates(&table, levels)?;
+        self.replace(Relation::Table(parent.root.clone()), Relation::Table(Arc::new(table)))
     }
 
     pub(super) fn create_partition(&mut self, create: &CreatePartition) -> Result<Statement> {

@@ -230,6 +230,11 @@ impl Binder<'_> {
             None => self.numbered_name(parent, &mut (parent.children().len() + 1)),
         };
         let new = self.create_child(parent, name, first_label)?;
+        let bare = self.named_partition(new)?;
+        let NamedPartition { mut checks, own, .. } = NamedPartition::clone(&*self.named_partition(id)?);
+        checks.iter_mut().for_each(|check| check.id = self.fresh_object());
+        let twin = NamedPartition { checks, own, ..NamedPartition::clone(&bare) };
+        self.replace(Relation::Partition(bare), Relation::Partition(Arc::new(twin)))?;
         edit.change.removed.push(id);
         for (id, bounds) in [(new, first), (id, rest)] {
             edit.change.partitions.push(parent.leaf(id, bounds, self.fresh_storage()));

@@ -11,12 +11,14 @@ mod attach;
 mod bounds;
 mod create;
 mod greenplum;
+mod own_columns;
 mod rows;
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::catalog::{
-    Bounds, CatalogChange, NamedPartition, Partition, QualifiedName, Relation, Repartition, Strategy, Table,
+    Bounds, CatalogChange, NamedPartition, OwnColumns, Partition, QualifiedName, Relation, Repartition, Strategy, Table,
     TableColumn, changed_meanwhile,
 };
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
@@ -25,7 +27,7 @@ use plan::logical::Query;
 use crate::binder::Binder;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
-use crate::syntax::Alteration;
+use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule};
 use crate::{Assertion, Reorganize, Statement, Write};
 
 /// A partitioned table, or a branch of one: whatever has partitions directly in it.
@@ -37,6 +39,8 @@ struct Parent {
     name: QualifiedName,
     key: Vec<TableColumn>,
     strategy: Strategy,
+    /// What a new child takes from it.
+    own: Option<OwnColumns>,
     /// How many branches its children are in.
     depth: usize,
 }
@@ -74,12 +78,13 @@ impl Parent {
     /// One of its children, which is or is to be a branch.
     fn below(&self, id: ObjectId, name: QualifiedName, key: &[ColumnNumber], strategy: Strategy) -> Parent {
         let key = key_columns(&self.root, key);
-        Parent { root: self.root.clone(), branch: Some(id), name, key, strategy, depth: self.depth + 1 }
+        Parent { root: self.root.clone(), branch: Some(id), name, key, strategy, own: self.own.clone(), depth: self.depth + 1 }
     }
 
     /// The name for a child.
     fn named(&self, id: ObjectId, name: QualifiedName, label: Option<String>) -> NamedPartition {
-        NamedPartition { id, name, table: self.root.id, label, checks: Vec::new(), columns: Arc::default() }
+        let own = self.own.clone();
+        NamedPartition { id, name, table: self.root.id, label, checks: Vec::new(), own, columns: Arc::default() }
     }
 
     fn leaf(&self, id: ObjectId, bounds: Bounds, storage: StorageId) -> Partition {
@@ -146,6 +151,7 @@ impl Binder<'_> {
                 self.exchange_partition(&parent, id, name, &mut edit)?;
             }
             PartitionAction::SetTemplate(elements) => self.set_template(&parent, elements)?,
+            PartitionAction::SetLevels(levels) => self.set_levels(&parent, levels)?,
             PartitionAction::Split { partition, at, into } => {
                 let id = self.select_partition(&parent, partition)?;
                 self.split_partition(&parent, id, at, into, &mut edit)?;
@@ -167,7 +173,8 @@ impl Binder<'_> {
         let all = &root.partitioning;
         let strategy = branch.map_or(all.strategy, |id| Some(all.branch(id)?.strategy)).ok_or_else(not_partitioned)?;
         let key = key_columns(&root, all.key_under(branch));
-        Ok(Parent { depth: all.path(id).count(), root, branch, name, key, strategy })
+        let own = self.catalog.partition(id).and_then(|partition| partition.own.clone());
+        Ok(Parent { depth: all.path(id).count(), root, branch, name, key, strategy, own })
     }
 
     fn named_partition(&self, id: ObjectId) -> Result<Arc<NamedPartition>> {
@@ -230,10 +237,10 @@ impl Binder<'_> {
         }))
     }
 
-    /// ALTER TABLE on a partition's own name. Its columns can be altered only with its table's.
-    pub(super) fn alter_partition(&mut self, old: &NamedPartition, actions: &[Alteration]) -> Result<Relation> {
+    /// ALTER TABLE on a partition's own name. But for their defaults, its columns can be altered only with its table's.
+    pub(super) fn alter_partition(&mut self, old: &NamedPartition, actions: &[Alteration], only: bool) -> Result<Relation> {
         let mut new = old.clone();
-        for action in actions {
+        for action in actions.iter().sorted_by_key(|action| super::alter::pass_of(action)) {
             let in_table =
                 |what: &str| Err(invalid_definition(format!("cannot {what} of a partition")).hint("Alter its table."));
             match action {
@@ -243,12 +250,23 @@ impl Binder<'_> {
                 Alteration::DropConstraint { name, .. } if new.checks.iter().any(|check| check.name == *name) => {
                     new.checks.retain(|check| check.name != *name);
                 }
-                Alteration::DropConstraint { name, if_exists } => {
+                Alteration::DropConstraint { name, if_exists, .. } => {
                     if self.partition_as_table(old.id)?.checks.iter().any(|check| check.name == *name) {
                         return in_table("drop an inherited constraint");
                     }
                     let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", old.name.name);
                     self.skip_or_fail(*if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message))?;
+                }
+                Alteration::SetDefault { column, default } => {
+                    self.set_partitions_default(&mut new, column, default.as_ref(), only)?;
+                }
+                // A dump adds such a check once the rows are there.
+                Alteration::AddConstraint(
+                    check @ ConstraintDefinition { rule: ConstraintRule::Check { is_unvalidated: true, .. }, .. },
+                ) => {
+                    let mut table = Table { checks: new.checks, ..Table::clone(&*self.partition_as_table(old.id)?) };
+                    self.add_constraint(&mut table, check)?;
+                    new.checks = table.checks;
                 }
                 Alteration::AddColumn { .. } => return Err(wrong_object("cannot add column to a partition")),
                 Alteration::DropColumn { .. } => return in_table("drop a column"),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use expr::{Column, Expr};
 use model::catalog::{Bounds, Table, changed_meanwhile};
-use model::{ObjectId, Result, SqlError, SqlState};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use plan::partitions::{is_in_partition, is_within, negated};
 
@@ -14,7 +14,7 @@ use super::Parent;
 use crate::binder::Binder;
 use crate::column_names::column_position;
 use crate::partitions::by_number;
-use crate::scalar::not;
+use crate::scalar::{is_null, not};
 use crate::write::row_of;
 use crate::{Write, WriteVerb};
 
@@ -88,6 +88,19 @@ impl Binder<'_> {
                     binder.check_condition(&root, &check.condition, row_of(&root, values)).map(not)
                 })?);
             }
+        }
+        Ok(violations)
+    }
+
+    /// The rows of a partition that have NULL in each of these columns.
+    pub(super) fn rows_with_nulls(&self, id: ObjectId, columns: &[ColumnNumber]) -> Result<Vec<(Query, SqlError)>> {
+        let table = self.partition_as_table(id)?;
+        let mut violations = Vec::new();
+        for (position, column) in table.columns.iter().enumerate().filter(|(_, it)| columns.contains(&it.number)) {
+            let message = format!("column \"{}\" of relation \"{}\" contains null values", column.name, table.name.name);
+            let (query, error) =
+                self.violation(&table, &table, message, |_, values| Ok(is_null(values[position].into())))?;
+            violations.push((query, SqlError::new(SqlState::NOT_NULL_VIOLATION, error.message.clone())));
         }
         Ok(violations)
     }

@@ -30,10 +30,10 @@ impl Lowering<'_> {
             ReferentialAction::ALL.into_iter().find(|action| letter.starts_with(action.letter())).ok_or_else(malformed)
         };
         let rule = match given.contype() {
-            // No table inherits from another, so NO INHERIT means nothing.
             ConstrType::ConstrCheck if given.is_enforced => ConstraintRule::Check {
                 condition: self.expr(required(&given.raw_expr)?)?,
                 is_unvalidated: given.skip_validation,
+                is_uninherited: given.is_no_inherit,
             },
             ConstrType::ConstrPrimary => key(KeyKind::Primary)?,
             ConstrType::ConstrUnique => key(KeyKind::Unique)?,

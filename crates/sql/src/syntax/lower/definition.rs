@@ -208,6 +208,7 @@ impl Lowering<'_> {
             kind,
             name: relation_name(required(&alter.relation)?),
             if_exists: alter.missing_ok,
+            only: !required(&alter.relation)?.inh,
             actions,
         })
     }
@@ -227,7 +228,10 @@ impl Lowering<'_> {
                 Alteration::SetDefault { column: name, default: self.optional_expr(&action.def)? }
             }
             AlterTableType::AtDropNotNull => Alteration::DropNotNull(name),
-            AlterTableType::AtDropConstraint => Alteration::DropConstraint { name, if_exists: action.missing_ok },
+            AlterTableType::AtDropConstraint => {
+                let cascade = action.behavior() == raw::DropBehavior::DropCascade;
+                Alteration::DropConstraint { name, if_exists: action.missing_ok, cascade }
+            }
             AlterTableType::AtClusterOn => Alteration::ClusterOn(Some(name)),
             AlterTableType::AtDropCluster => Alteration::ClusterOn(None),
             AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),
@@ -290,7 +294,8 @@ impl Lowering<'_> {
         action: Alteration,
     ) -> Result<Command> {
         let kind = self.object_kind(kind)?;
-        Ok(Command::Alter { kind, name: relation_name(required(relation)?), if_exists, actions: vec![action] })
+        let relation = required(relation)?;
+        Ok(Command::Alter { kind, name: relation_name(relation), if_exists, only: !relation.inh, actions: vec![action] })
     }
 
     /// The owner of a table or view is set by an action of ALTER TABLE instead.

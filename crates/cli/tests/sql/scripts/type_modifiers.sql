@@ -1,0 +1,37 @@
+-- A length, a precision or a scale reaches a new table, a view or a record just where it does in PostgreSQL.
+CREATE TABLE bill (id int, amount numeric(12, 2), rate numeric(6, 3), at timestamp(0), code char(2), note varchar(5), parts numeric(5, 1)[]);
+INSERT INTO bill VALUES (1, 10.10, 1.5, '2025-01-31 23:59:59', 'a', 'abc', '{1.5}');
+CREATE FUNCTION bills() RETURNS SETOF bill LANGUAGE sql STABLE AS 'SELECT * FROM bill';
+CREATE FUNCTION amounts() RETURNS TABLE (amount numeric, note varchar) LANGUAGE sql STABLE AS 'SELECT amount, note FROM bill';
+CREATE VIEW plain AS SELECT amount, amount::numeric AS loose, at, code FROM bill;
+CREATE TABLE made_casts AS SELECT amount::numeric AS a, amount AS b, at::timestamp AS c, at::timestamp(2) AS d, note::varchar AS e,
+    amount + amount AS f, (amount + amount)::numeric(13, 2) AS g, note COLLATE "C" AS h, 1.50 AS i, localtimestamp(1) AS j FROM bill;
+CREATE TABLE made_choices AS SELECT coalesce(amount, amount) AS a, coalesce(amount, rate) AS b, coalesce(amount, 0) AS c, nullif(amount, 0) AS d,
+    CASE WHEN id > 0 THEN code END AS e, CASE WHEN id > 0 THEN at ELSE at END AS f, greatest(note, note) AS g, lag(code) OVER () AS h,
+    (SELECT amount FROM bill) AS i, ARRAY[amount, amount] AS j, parts[1] AS k, ARRAY(SELECT note FROM bill) AS l, (bill).rate AS m FROM bill;
+CREATE TABLE made_unions AS SELECT amount, rate, at, code, note FROM bill UNION SELECT amount, amount, at, NULL, note FROM bill;
+CREATE TABLE made_others AS (SELECT amount, at, code FROM bill EXCEPT SELECT amount, at, code FROM bill) ORDER BY 1 LIMIT 1;
+CREATE TABLE made_groups AS SELECT DISTINCT amount, at, code, max(rate) AS a, min(note) AS b FROM bill GROUP BY ROLLUP (1, 2, 3);
+CREATE TABLE made_values AS VALUES (1::numeric(4, 1), 1::numeric(4, 1), 'a'::varchar(2)), (2::numeric(4, 1), 2, 'b');
+CREATE TABLE made_joins AS SELECT amount, rate FROM bill JOIN (SELECT rate AS amount, rate FROM bill) b USING (amount, rate);
+CREATE TABLE made_full AS SELECT amount, at FROM bill FULL JOIN plain USING (amount, at);
+CREATE TABLE made_rows AS SELECT b.amount, b.at, a.amount AS a, a.note FROM bills() b, amounts() a;
+CREATE TABLE made_with AS WITH p AS (SELECT * FROM plain) SELECT p.*, q.loose AS again FROM p, p q;
+CREATE TABLE made_fields AS SELECT (bill).* FROM bill;
+CREATE TABLE made_rounds AS WITH RECURSIVE r AS (SELECT id, amount FROM bill UNION ALL SELECT id + 1, amount FROM r WHERE id < 2) SELECT * FROM r;
+CREATE TABLE made_returned AS WITH w AS (INSERT INTO bill (id) VALUES (2) RETURNING amount, at, note) SELECT * FROM w;
+DO $$
+DECLARE total numeric(8, 1) := 1; r record;
+BEGIN
+    SELECT amount, amount + 1 AS more, note INTO r FROM bill WHERE id = 1;
+    r.amount := 1.005;
+    r.more := 1.005;
+    CREATE TABLE made_variables AS SELECT total, r.amount AS a, r.*;
+    SELECT 1.25::numeric(3, 2) AS amount, 1.25 AS more INTO r;
+    r.amount := 1.005;
+    r.more := 1.005;
+    INSERT INTO made_variables (total, more) VALUES (r.amount * 100, r.more);
+END $$;
+SELECT * FROM made_variables;
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+WHERE (relname LIKE 'made\_%' OR relname = 'plain') AND attnum > 0 AND pg_table_is_visible(c.oid) ORDER BY 1, attnum;

@@ -1,0 +1,173 @@
+//! What a definition takes for granted, and the check that a concurrent transaction has not made it untrue.
+//!
+//! A view may be made while another transaction drops a column that it reads. Neither sees the other, so whichever
+//! commits second must fail. The check is not part of [`Catalog::with`], since a log must replay as it first applied. The
+//! session makes it against the latest catalog, and holds the [guards](Catalog::guards) from before then until it has committed.
+//!
+//! Invariant: of two transactions that could together leave a broken definition, one holds a guard that the other needs.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::{Catalog, CatalogChange, DATABASE, Definition, QualifiedName, Relation, changed_meanwhile, still_needed};
+use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Premise {
+    Exists(ObjectId),
+    /// A table's column has this type, and these digits of a second.
+    Column(ObjectId, ColumnNumber, Type, Option<u8>),
+    /// These columns of a table determine its others.
+    PrimaryKey(ObjectId, Vec<ColumnNumber>),
+}
+
+impl Premise {
+    fn object(&self) -> ObjectId {
+        match self {
+            Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
+        }
+    }
+}
+
+/// An object's guard is locked by an id that no object has, so nothing but a commit ever waits for one.
+fn guard(object: ObjectId) -> ObjectId {
+    ObjectId(object.0 | 1 << 31)
+}
+
+/// The view that a change gives another query, which could close a cycle.
+fn redefined_view(change: &CatalogChange) -> Option<ObjectId> {
+    let CatalogChange::Replace { old, new } = change else { return None };
+    (old.query() != new.query()).then(|| new.id())
+}
+
+impl Catalog {
+    pub fn holds(&self, premise: &Premise) -> bool {
+        match premise {
+            Premise::Exists(id) => self.access(*id).is_some(),
+            Premise::Column(table, number, ..) => self.column_premise(*table, *number).as_ref() == Some(premise),
+            Premise::PrimaryKey(table, _) => self.key_premise(*table).as_ref() == Some(premise),
+        }
+    }
+
+    fn column_premise(&self, table: ObjectId, number: ColumnNumber) -> Option<Premise> {
+        let column = self.root_table(table)?.columns.iter().find(|column| column.number == number)?;
+        Some(Premise::Column(table, number, column.ty, column.second_digits))
+    }
+
+    fn key_premise(&self, table: ObjectId) -> Option<Premise> {
+        Some(Premise::PrimaryKey(table, self.root_table(table)?.determining_key()?.columns.clone()))
+    }
+
+    /// Those of a definition that hold.
+    fn premises_of<'a>(&'a self, definition: &'a Definition) -> impl Iterator<Item = Premise> {
+        let objects = definition.objects().map(Premise::Exists).filter(|premise| self.holds(premise));
+        let columns = definition.columns().filter_map(|(table, number)| self.column_premise(table, number));
+        objects.chain(columns).chain(definition.keyed_tables.iter().filter_map(|table| self.key_premise(*table)))
+    }
+
+    /// What these changes, which are to be made to this catalog, take for granted.
+    pub fn premises(&self, changes: &[CatalogChange]) -> HashSet<Premise> {
+        let in_schema = |name: &QualifiedName| {
+            self.schema_id(&name.schema).filter(|_| !name.is_temporary()).map(Premise::Exists)
+        };
+        let mut premises = HashSet::new();
+        for change in changes {
+            match change {
+                CatalogChange::Create(new, _) => {
+                    premises.extend(in_schema(new.name()));
+                    premises.extend(new.definitions().flat_map(|definition| self.premises_of(definition)));
+                }
+                CatalogChange::Replace { old, new } => {
+                    premises.extend(in_schema(new.name()).filter(|_| new.name().schema != old.name().schema));
+                    let added = new.definitions().filter(|added| old.definitions().all(|kept| kept != *added));
+                    premises.extend(added.flat_map(|definition| self.premises_of(definition)));
+                }
+                CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
+                    premises.extend(in_schema(&new.name));
+                    premises.extend(new.used_objects().map(Premise::Exists));
+                }
+                _ => {}
+            }
+        }
+        premises
+    }
+
+    /// A partition stands and falls with its table.
+    fn whole(&self, object: ObjectId) -> ObjectId {
+        self.partition(object).map_or(object, |partition| partition.table)
+    }
+
+    /// The objects about which these changes may make a premise untrue.
+    fn disturbed(&self, changes: &[CatalogChange]) -> BTreeSet<ObjectId> {
+        let disturbs = |change: &CatalogChange| match change {
+            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => Some(*id),
+            CatalogChange::DropSchema { name } => self.schema_id(name),
+            CatalogChange::Replace { old: Relation::Table(old), new } => {
+                let is_alike = new.as_table().is_some_and(|new| {
+                    new.columns == old.columns && new.determining_key() == old.determining_key()
+                });
+                (!is_alike).then_some(old.id)
+            }
+            _ => None,
+        };
+        changes.iter().filter_map(disturbs).filter(|id| self.access(*id).is_some()).map(|id| self.whole(id)).collect()
+    }
+
+    /// The locks under which to check and commit these changes, in the order in which to take them.
+    pub fn guards(&self, changes: &[CatalogChange], premises: &[Premise]) -> Vec<(ObjectId, LockMode)> {
+        let mut exclusive = self.disturbed(changes);
+        // A cycle may be closed anywhere, so views are redefined one at a time.
+        exclusive.extend(changes.iter().find_map(redefined_view).map(|_| DATABASE));
+        let mut all = exclusive.clone();
+        all.extend(premises.iter().map(|premise| self.whole(premise.object())));
+        let mode = |id| if exclusive.contains(&id) { LockMode::Exclusive } else { LockMode::Append };
+        all.into_iter().map(|id| (guard(id), mode(id))).collect()
+    }
+
+    /// Fails unless these changes, and what has been committed since they were bound, leave every definition whole.
+    pub fn check_premises(&self, changes: &[CatalogChange], premises: &[Premise]) -> Result<()> {
+        if !premises.iter().all(|premise| self.holds(premise)) {
+            return Err(changed_meanwhile());
+        }
+        let after = self.with(changes)?;
+        if changes.iter().filter_map(redefined_view).any(|view| after.is_in_cycle(view)) {
+            return Err(changed_meanwhile());
+        }
+        let disturbed = self.disturbed(changes);
+        if disturbed.is_empty() {
+            return Ok(());
+        }
+        let is_disturbed = |id| disturbed.contains(&self.whole(id));
+        let broken = |premise: Premise, by| still_needed(&self.describe(premise.object()), by);
+        for relation in after.relations() {
+            let was_there = |it: &&Definition| self.get(relation.id()).is_some_and(|old| old.definitions().any(|old| old == *it));
+            for definition in relation.definitions().filter(|it| it.objects().any(is_disturbed)).filter(was_there) {
+                if let Some(premise) = self.premises_of(definition).find(|premise| !after.holds(premise)) {
+                    return Err(broken(premise, relation.name()));
+                }
+            }
+        }
+        for routine in after.routines() {
+            let mut used = routine.used_objects().map(Premise::Exists);
+            if let Some(premise) = used.find(|premise| self.holds(premise) && !after.holds(premise)) {
+                return Err(broken(premise, &routine.name));
+            }
+        }
+        Ok(())
+    }
+
+    fn is_in_cycle(&self, view: ObjectId) -> bool {
+        self.get(view).and_then(Relation::query).is_some_and(|query| self.leads_to(query, view))
+    }
+
+    /// Whether a query names this relation, or any view that leads to it.
+    pub fn leads_to(&self, query: &Definition, relation: ObjectId) -> bool {
+        let mut pending: Vec<_> = query.relations().collect();
+        let mut seen = HashSet::new();
+        while let Some(id) = pending.pop() {
+            if let (true, Some(query)) = (seen.insert(id), self.get(id).and_then(Relation::query)) {
+                pending.extend(query.relations());
+            }
+        }
+        seen.contains(&relation)
+    }
+}

@@ -1,0 +1,104 @@
+//! Type modifiers: the precision, scale or length that PostgreSQL says a value has.
+//!
+//! CREATE TABLE AS gives its columns these, and PL/pgSQL the fields of a record. A bound expression cannot tell: a cast
+//! that changes nothing binds to its operand, and a sum has a scale that nobody declared. So a modifier is worked out from
+//! the syntax, as each node is bound, and a query leaves those of its outputs with its columns.
+
+use std::collections::HashMap;
+use std::ptr::from_ref;
+
+use expr::Expr;
+use itertools::Itertools;
+use model::Type;
+use plan::Modifier;
+
+use crate::binder::Binder;
+use crate::syntax::ast;
+use crate::type_name;
+
+#[derive(Default)]
+pub(crate) struct Modifiers {
+    /// By the addresses of the nodes. Binding a node overwrites whatever another left at its address.
+    of_nodes: HashMap<*const ast::Expr, Modifier>,
+    /// That of the first output of the subquery that was bound last.
+    pub of_subquery: Option<Modifier>,
+    /// That of the field that was last taken from a row.
+    pub of_field: Option<Modifier>,
+}
+
+/// Where several values meet, a modifier is kept only if all have the same.
+pub(crate) fn agreed(modifiers: impl IntoIterator<Item = Option<Modifier>>) -> Option<Modifier> {
+    modifiers.into_iter().all_equal_value().ok().flatten()
+}
+
+/// The modifier for a value of this type. An array has that of its elements.
+fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
+    let forms = [Some(ty), ty.element(), ty.array().filter(|_| digits.is_none())];
+    let ty = forms.into_iter().flatten().find(|form| form.oid() == value.oid())?;
+    (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
+}
+
+impl Binder<'_> {
+    /// Call once a node and its operands have been bound.
+    pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr) {
+        match self.derive_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
+            Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
+            None => self.modifiers.of_nodes.remove(&from_ref(node)),
+        };
+    }
+
+    pub fn modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
+        self.modifiers.of_nodes.get(&from_ref(node)).copied()
+    }
+
+    pub fn modifier_of_column(&self, value: &Expr) -> Option<Modifier> {
+        self.columns.modifier(value.as_column()?)
+    }
+
+    /// That of a field of a relation's row.
+    pub fn modifier_of_field(&self, row: &Expr, name: &str) -> Option<Modifier> {
+        let relation = self.catalog.get(self.shape_of(row.ty())?.relation?)?;
+        relation.columns().iter().find(|column| column.name == name).map(|column| (column.ty, column.second_digits))
+    }
+
+    /// That of a variable, or of the field at a position of a record.
+    pub fn modifier_of_variable(&self, variable: usize, field: usize) -> Option<Modifier> {
+        self.calls.variables.list[variable].types.get(field).map(|declared| (declared.ty, declared.second_digits))
+    }
+
+    fn derive_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
+        use ast::Expr as Node;
+        let of = |operand| self.modifier_of(operand);
+        match node {
+            Node::Column(_) if value.as_column().is_some() => self.modifier_of_column(value),
+            Node::Column(name) => {
+                let variables = &self.calls.variables;
+                let (variable, rest) = variables.find(name)?;
+                let field = rest.first().map_or(Some(0), |field| variables.field_position(variable, field).ok())?;
+                self.modifier_of_variable(variable, field)
+            }
+            Node::Cast(_, written) if !written.modifiers.is_empty() => {
+                type_name::resolve(written).ok().map(|named| (named.ty, named.second_digits))
+            }
+            Node::Collate(operand, _) => of(operand),
+            Node::Case { branches, otherwise, .. } => {
+                agreed(branches.iter().map(|(_, result)| result).chain([otherwise.as_deref()?]).map(of))
+            }
+            Node::Subquery(_) | Node::ArraySubquery(_) => self.modifiers.of_subquery,
+            Node::Array(items) => agreed(items.iter().map(of)),
+            Node::Access(_, path) if path.iter().any(|step| matches!(step, ast::Access::Field(_))) => {
+                self.modifiers.of_field
+            }
+            Node::Access(array, _) => of(array),
+            Node::Call(call) => match (call.name.as_str(), call.args.as_slice()) {
+                ("coalesce" | "greatest" | "least", args) => agreed(args.iter().map(of)),
+                ("nullif", [first, _]) => of(first),
+                ("current_timestamp" | "localtimestamp" | "localtime", [Node::Literal(ast::Literal::Number(digits))]) => {
+                    Some((value.ty(), digits.parse().ok().filter(|digits| *digits < 6)))
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
