@@ -96,6 +96,7 @@ fn default_acl(snapshot: &Snapshot, args: Args) -> Result<Value> {
         "s" => of_class(ObjectClass::Sequence),
         "f" => of_class(ObjectClass::Routine),
         "l" | "T" => for_all('U'),
+        "F" | "S" => vec![format!("{0}=U/{0}", Grants::spell(owner, roles))],
         "c" => Vec::new(),
         other => return Err(SqlError::unsupported(format!("acldefault of the kind \"{other}\""))),
     };

@@ -10,7 +10,7 @@ ALTER TABLE invoice DROP net;
 ALTER TABLE invoice ALTER tax TYPE numeric;
 ALTER TABLE invoice RENAME net TO gross;
 ALTER TABLE invoice RENAME tax TO net;
-ALTER TABLE invoice ADD tax int DEFAULT 3;
+ALTER TABLE invoice ADD tax int;
 SELECT * FROM aliased, joined, whole;
 
 CREATE FUNCTION kind(anyelement) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT 'any' $$;

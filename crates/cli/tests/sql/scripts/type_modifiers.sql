@@ -26,7 +26,7 @@ BEGIN
     SELECT amount, amount + 1 AS more, note INTO r FROM bill WHERE id = 1;
     r.amount := 1.005;
     r.more := 1.005;
-    CREATE TABLE made_variables AS SELECT total, r.amount AS a, r.*;
+    CREATE TABLE made_variables AS SELECT total, r.amount, r.more, r.note;
     SELECT 1.25::numeric(3, 2) AS amount, 1.25 AS more INTO r;
     r.amount := 1.005;
     r.more := 1.005;

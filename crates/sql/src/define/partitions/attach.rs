@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Branch, CatalogChange, CheckConstraint, Distribution, Index, NamedPartition, OwnColumns, Part, Partition, Partitioning,
-    QualifiedName, Relation, Subject, Table, TableColumn, changed_meanwhile,
+    Branch, CatalogChange, CheckConstraint, Definition, Distribution, Index, NamedPartition, OwnColumns, Part, Partition, Partitioning,
+    QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
@@ -26,6 +26,8 @@ struct Incoming {
     /// For each of its columns, the number that the partitioned table has for it.
     numbers: HashMap<ColumnNumber, ColumnNumber>,
     must_be_copied: bool,
+    /// They put back the comments on its columns, once those have their new numbers.
+    comments: Vec<CatalogChange>,
 }
 
 impl Incoming {
@@ -136,6 +138,7 @@ impl Binder<'_> {
     /// Applies the edit, and sees to the rows that are now those of the partition `id`.
     fn take_in(&mut self, incoming: &Incoming, id: ObjectId, edit: &mut Edit) -> Result<()> {
         self.apply_edit(edit)?;
+        incoming.comments.iter().try_for_each(|comment| self.change(comment.clone()))?;
         edit.violations.extend(self.rows_astray(&incoming.table, id)?);
         if incoming.must_be_copied {
             let name = &incoming.table.name.name;
@@ -183,13 +186,15 @@ impl Binder<'_> {
         };
         refuse(!table.enforced_keys().all(is_kept), "a partition with a key that its table does not enforce")?;
         let is_renumbered = numbers.iter().any(|(own, new)| own != new);
+        let mut comments = Vec::new();
         if is_renumbered {
-            let has_views = self.catalog.dependents(table.id).next().is_some();
-            refuse(has_views, "making a partition of a table that has views, and its columns in another order,")?;
-            for column in &table.columns {
-                let subject = Subject::Object(table.id, Part::Column(column.number));
-                if self.catalog.comment(subject).is_some() {
-                    self.change(CatalogChange::Comment(subject, None))?;
+            let ids: Vec<_> = self.catalog.descendants(table.id).into_iter().chain([table.id]).collect();
+            self.renumber_in_views(&ids, &numbers)?;
+            for (id, column) in itertools::iproduct!(ids, &table.columns) {
+                let subject = |number| Subject::Object(id, Part::Column(number));
+                if let Some(text) = self.catalog.comment(subject(column.number)) {
+                    comments.push(CatalogChange::Comment(subject(numbers[&column.number]), Some(text.into())));
+                    self.change(CatalogChange::Comment(subject(column.number), None))?;
                 }
             }
         }
@@ -199,7 +204,32 @@ impl Binder<'_> {
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
         let lies_alike = table.segments == root.segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
-        Ok(Incoming { must_be_copied: !reads_alike || !lies_alike || has_hidden_partitions, table, numbers })
+        Ok(Incoming { must_be_copied: !reads_alike || !lies_alike || has_hidden_partitions, table, numbers, comments })
+    }
+
+    /// Has the views that read these relations follow their columns to new numbers.
+    fn renumber_in_views(&mut self, ids: &[ObjectId], numbers: &HashMap<ColumnNumber, ColumnNumber>) -> Result<()> {
+        let renumbered = |query: &Definition| {
+            let renumber = |term: &Term| match term {
+                Term::Column(Some(index), number) if query.entry(*index).is_some_and(|it| ids.contains(&it.relation)) => {
+                    Term::Column(Some(*index), numbers.get(number).copied().unwrap_or(*number))
+                }
+                other => other.clone(),
+            };
+            Definition { terms: query.terms.iter().map(renumber).collect(), ..query.clone() }
+        };
+        let reads_any = |view: &&Relation| view.query().is_some_and(|it| it.relations().any(|id| ids.contains(&id)));
+        for old in self.catalog.relations().filter(reads_any).cloned().collect::<Vec<_>>() {
+            let mut new = old.clone();
+            let query = match &mut new {
+                Relation::View(view) => &mut Arc::make_mut(view).query,
+                Relation::Table(table) => &mut Arc::make_mut(table).materialized.as_mut().expect("it has a query").query,
+                _ => continue,
+            };
+            *query = renumbered(query);
+            self.replace(old, new)?;
+        }
+        Ok(())
     }
 
     /// A table with the rows, columns, checks and indexes that a partition has.
