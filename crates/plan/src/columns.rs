@@ -43,9 +43,8 @@ impl Columns {
     }
 
     pub fn set_modifier(&mut self, column: Column, modifier: Option<Modifier>) {
-        let limits_it = |(ty, digits): &Modifier| {
-            ty.oid() == column.ty.oid() && (*ty != ty.unconstrained() || digits.is_some())
-        };
+        let limits_it =
+            |(ty, digits): &Modifier| ty.oid() == column.ty.oid() && (*ty != ty.unconstrained() || digits.is_some());
         match modifier.filter(limits_it) {
             Some(modifier) => self.modifiers.insert(column.id, modifier),
             None => self.modifiers.remove(&column.id),

@@ -294,7 +294,9 @@ impl<'a> Binder<'a> {
             }
             Command::Call(call) => self.call_procedure(call)?,
             Command::Do(body) => self.anonymous_block(body)?,
-            Command::Alter { kind, name, if_exists, only, actions } => self.alter(*kind, name, *if_exists, *only, actions)?,
+            Command::Alter { kind, name, if_exists, only, actions } => {
+                self.alter(*kind, name, *if_exists, *only, actions)?
+            }
             Command::Drop { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }

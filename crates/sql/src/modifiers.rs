@@ -93,9 +93,10 @@ impl Binder<'_> {
             Node::Call(call) => match (call.name.as_str(), call.args.as_slice()) {
                 ("coalesce" | "greatest" | "least", args) => agreed(args.iter().map(of)),
                 ("nullif", [first, _]) => of(first),
-                ("current_timestamp" | "localtimestamp" | "localtime", [Node::Literal(ast::Literal::Number(digits))]) => {
-                    Some((value.ty(), digits.parse().ok().filter(|digits| *digits < 6)))
-                }
+                (
+                    "current_timestamp" | "localtimestamp" | "localtime",
+                    [Node::Literal(ast::Literal::Number(digits))],
+                ) => Some((value.ty(), digits.parse().ok().filter(|digits| *digits < 6))),
                 _ => None,
             },
             _ => None,

@@ -129,6 +129,7 @@ impl Binder<'_> {
                 return self.read_stored(&relation, alias);
             }
             if let Some(heading) = self.system_relation(&candidate) {
+                self.check_may_store_catalog(heading.name)?;
                 return Ok(self.system_scan(heading, alias));
             }
         }

@@ -82,3 +82,41 @@ async fn a_database_comes_from_postgresql_and_goes_back_unchanged() {
     assert_same(&sorted_dump(&before.dsn(), &[]).await, &sorted_dump(&after.dsn(), &[]).await);
     cluster.assert_nothing_panicked();
 }
+
+async fn with_load_folder() -> Cluster {
+    let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let folder = cluster.scratch("files");
+    std::fs::create_dir(&folder).unwrap();
+    cluster.try_up(&[&format!("--load-folder={}", folder.display())]).await.unwrap();
+    cluster.await_health().await;
+    cluster
+}
+
+#[tokio::test]
+async fn each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for() {
+    let (original, copy) = tokio::join!(with_load_folder(), with_load_folder());
+    let (from, to) = (original.dsn(), copy.dsn());
+    let tests = format!("{REPOSITORY}/crates/cli/tests/sql");
+    run_file(&from, &format!("{tests}/catalogs/hard_to_dump.sql")).await;
+    // Some of these scripts' statements are meant to fail.
+    for name in ["columns_of_partitions", "type_modifiers"] {
+        let schema = format!("CREATE SCHEMA {name}; SET search_path = {name}");
+        run("psql", &["-Xq", "-c", &schema, "-f", &format!("{tests}/scripts/{name}.sql"), &from]).await;
+    }
+    let expected = sorted_dump(&from, &[]).await;
+    let file = original.scratch("dump").display().to_string();
+    let session = copy.connect().await;
+    for (dumping, restoring) in [("--no-sync", "--jobs=3"), ("--inserts", "--single-transaction")] {
+        run("pg_dump", &["--format=custom", dumping, "--file", &file, &from]).await;
+        run("pg_restore", &[restoring, "--exit-on-error", "--dbname", &to, &file]).await;
+        assert_same(&expected, &sorted_dump(&to, &[]).await);
+        assert_eq!(session.value("SELECT count(*) FROM sale").await, "2");
+        assert_eq!(session.rows("SELECT name FROM all_named()").await, ["a"]);
+        let objects =
+            "DROP SCHEMA columns_of_partitions, type_modifiers CASCADE; DROP EXTERNAL TABLE incoming, outgoing CASCADE";
+        session.run(objects).await;
+        session.run("DROP TABLE sale, shift, staging, shipper, scratch CASCADE").await;
+    }
+    original.assert_nothing_panicked();
+    copy.assert_nothing_panicked();
+}

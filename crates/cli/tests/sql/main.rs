@@ -5,6 +5,7 @@ mod checkpoints;
 mod clients;
 mod close;
 mod console;
+mod definitions;
 mod drivers;
 mod dump;
 mod external;

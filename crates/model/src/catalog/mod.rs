@@ -33,9 +33,9 @@ pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, Referent
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
 pub use own_columns::OwnColumns;
+pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use premises::Premise;
 pub use removal::Removal;
-pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};

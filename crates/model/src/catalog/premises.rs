@@ -66,9 +66,8 @@ impl Catalog {
 
     /// What these changes, which are to be made to this catalog, take for granted.
     pub fn premises(&self, changes: &[CatalogChange]) -> HashSet<Premise> {
-        let in_schema = |name: &QualifiedName| {
-            self.schema_id(&name.schema).filter(|_| !name.is_temporary()).map(Premise::Exists)
-        };
+        let in_schema =
+            |name: &QualifiedName| self.schema_id(&name.schema).filter(|_| !name.is_temporary()).map(Premise::Exists);
         let mut premises = HashSet::new();
         for change in changes {
             match change {
@@ -102,9 +101,9 @@ impl Catalog {
             CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => Some(*id),
             CatalogChange::DropSchema { name } => self.schema_id(name),
             CatalogChange::Replace { old: Relation::Table(old), new } => {
-                let is_alike = new.as_table().is_some_and(|new| {
-                    new.columns == old.columns && new.determining_key() == old.determining_key()
-                });
+                let is_alike = new
+                    .as_table()
+                    .is_some_and(|new| new.columns == old.columns && new.determining_key() == old.determining_key());
                 (!is_alike).then_some(old.id)
             }
             _ => None,
@@ -139,7 +138,8 @@ impl Catalog {
         let is_disturbed = |id| disturbed.contains(&self.whole(id));
         let broken = |premise: Premise, by| still_needed(&self.describe(premise.object()), by);
         for relation in after.relations() {
-            let was_there = |it: &&Definition| self.get(relation.id()).is_some_and(|old| old.definitions().any(|old| old == *it));
+            let was_there =
+                |it: &&Definition| self.get(relation.id()).is_some_and(|old| old.definitions().any(|old| old == *it));
             for definition in relation.definitions().filter(|it| it.objects().any(is_disturbed)).filter(was_there) {
                 if let Some(premise) = self.premises_of(definition).find(|premise| !after.holds(premise)) {
                     return Err(broken(premise, relation.name()));

@@ -23,7 +23,8 @@ enum Source {
 
 impl Cursor {
     pub fn of_row(row: Row) -> Self {
-        let (columns, declared, values) = row.into_iter().map(|(name, value, ty, it)| ((name, ty), it, value)).collect();
+        let (columns, declared, values) =
+            row.into_iter().map(|(name, value, ty, it)| ((name, ty), it, value)).collect();
         Self { columns, declared, count: 1, source: Source::Row(Some(values)) }
     }
 

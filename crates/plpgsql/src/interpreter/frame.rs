@@ -155,7 +155,8 @@ impl Frame {
         let record = if let [only] = targets { self.record(only) } else { None };
         if let Some(position) = record.filter(|position| self.slots[*position].types.is_empty()) {
             self.check_is_variable(position)?;
-            let (fields, types) = row.into_iter().map(|(name, value, ty, it)| ((name, Expr::Literal(value, ty)), it)).unzip();
+            let (fields, types) =
+                row.into_iter().map(|(name, value, ty, it)| ((name, Expr::Literal(value, ty)), it)).unzip();
             self.put(position, Content::Record(Some(fields)))?;
             Arc::make_mut(&mut self.variables).list[position].types = types;
             return Ok(());

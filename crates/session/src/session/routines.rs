@@ -95,7 +95,13 @@ fn write_of(statement: &Statement) -> Option<&Write> {
 }
 
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
-    let field = |(name, ty): &(String, Type)| Field { name: name.clone(), ty: *ty, origin: None, row_type: None, modifier: None };
+    let field = |(name, ty): &(String, Type)| Field {
+        name: name.clone(),
+        ty: *ty,
+        origin: None,
+        row_type: None,
+        modifier: None,
+    };
     callee.routine.outputs().next().map(|_| callee.columns.iter().map(field).collect())
 }
 

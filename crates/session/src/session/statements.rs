@@ -61,7 +61,10 @@ fn done(tag: &str) -> Result<Outcome> {
 }
 
 fn text_fields(names: &[&str]) -> Fields {
-    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None, modifier: None }).collect()
+    names
+        .iter()
+        .map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None, modifier: None })
+        .collect()
 }
 
 impl Session {

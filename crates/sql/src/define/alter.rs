@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{
-    Definition, Distribution, ForeignKey, Key, KeyKind, Privileges, QualifiedName, RangeEntry, Relation, Sequence, Table, TableColumn, View,
+    Definition, Distribution, ForeignKey, Key, KeyKind, Privileges, QualifiedName, RangeEntry, Relation, Sequence,
+    Table, TableColumn, View,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 
@@ -44,7 +45,9 @@ pub(super) enum Pass {
 
 pub(super) fn pass_of(action: &Alteration) -> Pass {
     match action {
-        Alteration::DropColumn { .. } | Alteration::DropConstraint { .. } | Alteration::DropIdentity { .. } => Pass::Drop,
+        Alteration::DropColumn { .. } | Alteration::DropConstraint { .. } | Alteration::DropIdentity { .. } => {
+            Pass::Drop
+        }
         Alteration::DropNotNull(_) | Alteration::SetDefault { default: None, .. } => Pass::Drop,
         Alteration::SetType { .. } => Pass::SetType,
         Alteration::AddColumn { .. } => Pass::AddColumn,

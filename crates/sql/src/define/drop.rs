@@ -20,7 +20,7 @@ impl Binder<'_> {
         cascade: bool,
     ) -> Result<Statement> {
         let mut relations = Vec::new();
-                let mut schemas = Vec::new();
+        let mut schemas = Vec::new();
         for name in names {
             let spelling = name.join(".");
             match kind {

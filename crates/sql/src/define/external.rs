@@ -65,7 +65,8 @@ impl Binder<'_> {
             rejects: definition.rejects.as_ref().map(|clause| self.external_rejects(&table, clause)).transpose()?,
         });
         if let Some(rejects) = table.external.as_mut().and_then(|external| external.rejects.as_mut()) {
-            rejects.owns_log |= definition.owns_log && rejects.log.is_some_and(|log| self.catalog.owns(self.user(), log));
+            rejects.owns_log |=
+                definition.owns_log && rejects.log.is_some_and(|log| self.catalog.owns(self.user(), log));
         }
         self.check_external(&table)?;
         self.create(table, create.distribution.as_ref(), Distribution::Random)?;

@@ -107,13 +107,14 @@ impl Binder<'_> {
                 Preserved::Both => Expr::Coalesce(vec![coerced(left)?, coerced(right)?]),
             };
             let modifier = agreed([left, right].map(|side| self.columns.modifier(side)));
-            let column = value.as_column().filter(|side| self.columns.modifier(*side) == modifier).unwrap_or_else(|| {
-                let column = self.columns.add(name, value.ty());
-                self.columns.set_modifier(column, modifier);
-                self.level().merged_columns.insert(column.id, value.clone());
-                computed.push((column, value));
-                column
-            });
+            let column =
+                value.as_column().filter(|side| self.columns.modifier(*side) == modifier).unwrap_or_else(|| {
+                    let column = self.columns.add(name, value.ty());
+                    self.columns.set_modifier(column, modifier);
+                    self.level().merged_columns.insert(column.id, value.clone());
+                    computed.push((column, value));
+                    column
+                });
             merged.push(Field { name: name.clone(), column });
         }
         let rest =

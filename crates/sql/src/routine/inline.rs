@@ -162,7 +162,12 @@ impl Binder<'_> {
                 conditions.push(not(is_null(value.clone())));
             }
             let label = Some(routine.name.name.clone());
-            list.push(Variable { name: parameter.name.clone(), label, content: Content::Scalar(value), types: Vec::new() });
+            list.push(Variable {
+                name: parameter.name.clone(),
+                label,
+                content: Content::Scalar(value),
+                types: Vec::new(),
+            });
         }
         let variables = Arc::new(Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn });
         let mut made_once = Default::default();

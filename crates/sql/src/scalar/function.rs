@@ -2,7 +2,6 @@
 
 use expr::{Coercion, CompareOp, Expr};
 use itertools::Itertools;
-use model::version::{self, FormatVersion};
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::json::path_operator;
@@ -45,10 +44,7 @@ impl Binder<'_> {
             return Ok(interval);
         }
         let name = call.name.as_str();
-        // Release 0.1 could not read a definition that has these.
-        if self.recorder.is_some() && (name == "median" || name == "decode" && call.args.len() > 2) {
-            version::require(FormatVersion::V2, &format!("{name} in a view, a default or a check"))?;
-        }
+        self.check_may_store_call(name, call.args.len())?;
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }

@@ -8,6 +8,7 @@
 //! time zone or clock. Functions and casts of columns are still the reader's, as they are in PostgreSQL.
 
 mod expression;
+mod first_release;
 mod print;
 mod query;
 mod record;

@@ -13,7 +13,8 @@ pub(super) fn as_alter_table(text: &Text) -> Result<Option<Text<'static>>> {
     let Some(start) = STARTS.into_iter().find(|start| text.has_words(0, start)) else { return Ok(None) };
     let name = start.split(' ').count();
     let Some(is) = text.find(name + 1, "is") else { return Ok(None) };
-    let invalid = || SqlError::new(SqlState::INVALID_NAME, "a table's label must be a DISTRIBUTED or SUBPARTITION BY clause");
+    let invalid =
+        || SqlError::new(SqlState::INVALID_NAME, "a table's label must be a DISTRIBUTED or SUBPARTITION BY clause");
     let end =
         text.tokens.iter().rposition(|token| !token.is_semicolon()).filter(|end| *end == is + 1).ok_or_else(invalid)?;
     let label = text.between(end..end + 1).strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));

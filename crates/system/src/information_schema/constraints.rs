@@ -42,10 +42,11 @@ fn listed<'a>(snapshot: &'a Snapshot, table: &'a Relation) -> impl Iterator<Item
             if let Constraint::Check(check) = constraint { check_clause(snapshot, table, check, false) } else { None };
         Listed { table, name: constraint.name().to_owned(), constraint: Some(constraint), clause }
     });
-    let not_null = crate::snapshot::columns([table].into_iter()).filter(|(_, column)| column.not_null).map(move |(_, column)| {
-        let name = format!("{schema}_{}_{}_not_null", table.id(), column.number);
-        Listed { table, name, constraint: None, clause: Some(format!("{} IS NOT NULL", column.name)) }
-    });
+    let not_null =
+        crate::snapshot::columns([table].into_iter()).filter(|(_, column)| column.not_null).map(move |(_, column)| {
+            let name = format!("{schema}_{}_{}_not_null", table.id(), column.number);
+            Listed { table, name, constraint: None, clause: Some(format!("{} IS NOT NULL", column.name)) }
+        });
     written.chain(not_null)
 }
 

@@ -29,7 +29,8 @@ pub const MODULE: Module<Snapshot> = Module {
                 Some(Part::Column(relation.own_columns()[position].number))
             };
             let part = |number| if number == 0 { Some(Part::Whole) } else { stored(ColumnNumber(number)) };
-            let subject = u16::try_from(args.int(1)).ok().and_then(part).map(|part| Subject::Object(args.object(0), part));
+            let subject =
+                u16::try_from(args.int(1)).ok().and_then(part).map(|part| Subject::Object(args.object(0), part));
             Ok(subject.and_then(|subject| snapshot.catalog.comment(subject)).into_value())
         }),
     ],

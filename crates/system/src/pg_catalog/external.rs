@@ -106,12 +106,14 @@ fn clauses(snapshot: &Snapshot, table: &Table, external: &External) -> String {
     };
     let options: Vec<_> = external.options.iter().filter(|(name, _)| name != "format").map(option).collect();
     let format = quoted(external.option("format").unwrap_or_default());
-    let mut sql = format!("LOCATION ({}) FORMAT {format} ({})", listed(&external.locations, &quoted), options.join(" "));
+    let mut sql =
+        format!("LOCATION ({}) FORMAT {format} ({})", listed(&external.locations, &quoted), options.join(" "));
     if let Some(log) = external.log().and_then(|log| snapshot.catalog.get(log)) {
         sql += &format!(" LOG ERRORS INTO {}", qualified(log));
     }
     if let Some(rejects) = &external.rejects {
-        sql += &format!(" SEGMENT REJECT LIMIT {} {}", rejects.limit, if rejects.is_percent { "PERCENT" } else { "ROWS" });
+        sql +=
+            &format!(" SEGMENT REJECT LIMIT {} {}", rejects.limit, if rejects.is_percent { "PERCENT" } else { "ROWS" });
     }
     if external.is_writable && table.distribution != Distribution::Random {
         sql += &format!(" {}", distributed_by(table));

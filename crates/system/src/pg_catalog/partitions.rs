@@ -270,7 +270,9 @@ fn ceiling(bound: &Value, column: &TableColumn) -> Option<Value> {
     const MICROSECONDS_IN_A_DAY: i128 = 86_400_000_000;
     match (bound, column.ty, column.second_digits) {
         (Value::Int(micros), Type::Time, _) if *micros > MICROSECONDS_IN_A_DAY => None,
-        (Value::Int(micros), _, Some(digits)) if i64::try_from(*micros).is_ok_and(|it| it != i64::MIN && it != i64::MAX) => {
+        (Value::Int(micros), _, Some(digits))
+            if i64::try_from(*micros).is_ok_and(|it| it != i64::MIN && it != i64::MAX) =>
+        {
             let unit = 10_i128.pow(6 - u32::from(digits.min(6)));
             Some(Value::Int(micros + (-micros).rem_euclid(unit)))
         }
@@ -295,7 +297,8 @@ pub(super) fn subpartition_clauses(snapshot: &Snapshot, root: &Table) -> Option<
         let keyed = Keyed { root, branch: None, key: &template.key, strategy: template.strategy };
         let spelling = Spelling::bare(snapshot, &keyed);
         let element = |(label, bounds): &(Option<String>, Bounds)| {
-            let name = label.as_ref().map_or(String::new(), |label| format!("SUBPARTITION {} ", quote_identifier(label)));
+            let name =
+                label.as_ref().map_or(String::new(), |label| format!("SUBPARTITION {} ", quote_identifier(label)));
             match (spelling.ends(bounds), spelling.list(bounds)) {
                 (Some([start, end]), _) => format!("{name}START ({start}) END ({end})"),
                 (_, Some(values)) => format!("{name}VALUES ({values})"),

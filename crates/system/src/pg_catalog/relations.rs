@@ -237,7 +237,8 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         found.push((class(owned.sequence), (own.0, own.1, relation.attribute_number(owned.column).0), kind));
     }
     // `pg_dump` puts a default after the sequences that it names.
-    for (column, default) in relation.attributes().iter().filter_map(|column| Some((column, column.default.as_ref()?))) {
+    for (column, default) in relation.attributes().iter().filter_map(|column| Some((column, column.default.as_ref()?)))
+    {
         let address = (PG_ATTRDEF.heading.id, Some(ObjectId(default_id(relation.id(), column))), 0);
         found.push((address, (own.0, own.1, column.number.0), 'a'));
         found.extend(default.relations().map(|id| (address, class(id), 'n')));

@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Branch, CatalogChange, CheckConstraint, Definition, Distribution, Index, NamedPartition, OwnColumns, Part, Partition, Partitioning,
-    QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
+    Branch, CatalogChange, CheckConstraint, Definition, Distribution, Index, NamedPartition, OwnColumns, Part,
+    Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
@@ -43,7 +43,9 @@ impl Incoming {
             condition: check.condition.renumbered(|number| self.numbers[&number]),
             ..check.clone()
         };
-        let is_own = |check: &CheckConstraint| inherited.iter().all(|other| other.name != check.name || other.condition != check.condition);
+        let is_own = |check: &CheckConstraint| {
+            inherited.iter().all(|other| other.name != check.name || other.condition != check.condition)
+        };
         self.table.checks.iter().map(renumbered).filter(is_own).collect()
     }
 }
@@ -200,7 +202,10 @@ impl Binder<'_> {
         }
         let reads_alike = !is_renumbered
             && table.next_column <= root.next_column
-            && table.columns.iter().all(|own| root.columns.iter().any(|it| it.number == own.number && it.missing == own.missing));
+            && table
+                .columns
+                .iter()
+                .all(|own| root.columns.iter().any(|it| it.number == own.number && it.missing == own.missing));
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
         let lies_alike = table.segments == root.segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
@@ -211,7 +216,9 @@ impl Binder<'_> {
     fn renumber_in_views(&mut self, ids: &[ObjectId], numbers: &HashMap<ColumnNumber, ColumnNumber>) -> Result<()> {
         let renumbered = |query: &Definition| {
             let renumber = |term: &Term| match term {
-                Term::Column(Some(index), number) if query.entry(*index).is_some_and(|it| ids.contains(&it.relation)) => {
+                Term::Column(Some(index), number)
+                    if query.entry(*index).is_some_and(|it| ids.contains(&it.relation)) =>
+                {
                     Term::Column(Some(*index), numbers.get(number).copied().unwrap_or(*number))
                 }
                 other => other.clone(),
@@ -223,7 +230,9 @@ impl Binder<'_> {
             let mut new = old.clone();
             let query = match &mut new {
                 Relation::View(view) => &mut Arc::make_mut(view).query,
-                Relation::Table(table) => &mut Arc::make_mut(table).materialized.as_mut().expect("it has a query").query,
+                Relation::Table(table) => {
+                    &mut Arc::make_mut(table).materialized.as_mut().expect("it has a query").query
+                }
                 _ => continue,
             };
             *query = renumbered(query);

@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{
-    Bounds, CatalogChange, NamedPartition, OwnColumns, Partition, QualifiedName, Relation, Repartition, Strategy, Table,
-    TableColumn, changed_meanwhile,
+    Bounds, CatalogChange, NamedPartition, OwnColumns, Partition, QualifiedName, Relation, Repartition, Strategy,
+    Table, TableColumn, changed_meanwhile,
 };
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 use plan::logical::Query;
@@ -78,7 +78,15 @@ impl Parent {
     /// One of its children, which is or is to be a branch.
     fn below(&self, id: ObjectId, name: QualifiedName, key: &[ColumnNumber], strategy: Strategy) -> Parent {
         let key = key_columns(&self.root, key);
-        Parent { root: self.root.clone(), branch: Some(id), name, key, strategy, own: self.own.clone(), depth: self.depth + 1 }
+        Parent {
+            root: self.root.clone(),
+            branch: Some(id),
+            name,
+            key,
+            strategy,
+            own: self.own.clone(),
+            depth: self.depth + 1,
+        }
     }
 
     /// The name for a child.
@@ -238,7 +246,12 @@ impl Binder<'_> {
     }
 
     /// ALTER TABLE on a partition's own name. But for their defaults, its columns can be altered only with its table's.
-    pub(super) fn alter_partition(&mut self, old: &NamedPartition, actions: &[Alteration], only: bool) -> Result<Relation> {
+    pub(super) fn alter_partition(
+        &mut self,
+        old: &NamedPartition,
+        actions: &[Alteration],
+        only: bool,
+    ) -> Result<Relation> {
         let mut new = old.clone();
         for action in actions.iter().sorted_by_key(|action| super::alter::pass_of(action)) {
             let in_table =

@@ -97,7 +97,8 @@ impl Binder<'_> {
         let table = self.partition_as_table(id)?;
         let mut violations = Vec::new();
         for (position, column) in table.columns.iter().enumerate().filter(|(_, it)| columns.contains(&it.number)) {
-            let message = format!("column \"{}\" of relation \"{}\" contains null values", column.name, table.name.name);
+            let message =
+                format!("column \"{}\" of relation \"{}\" contains null values", column.name, table.name.name);
             let (query, error) =
                 self.violation(&table, &table, message, |_, values| Ok(is_null(values[position].into())))?;
             violations.push((query, SqlError::new(SqlState::NOT_NULL_VIOLATION, error.message.clone())));

@@ -295,7 +295,13 @@ impl Lowering<'_> {
     ) -> Result<Command> {
         let kind = self.object_kind(kind)?;
         let relation = required(relation)?;
-        Ok(Command::Alter { kind, name: relation_name(relation), if_exists, only: !relation.inh, actions: vec![action] })
+        Ok(Command::Alter {
+            kind,
+            name: relation_name(relation),
+            if_exists,
+            only: !relation.inh,
+            actions: vec![action],
+        })
     }
 
     /// The owner of a table or view is set by an action of ALTER TABLE instead.

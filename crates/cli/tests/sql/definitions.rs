@@ -1,0 +1,46 @@
+//! Definitions that are made while another transaction changes what they use.
+
+use testbed::Cluster;
+
+use crate::LEDGERLINE;
+
+const OBJECTS: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int); CREATE SEQUENCE s;
+    CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE VIEW a AS SELECT 1 AS n; CREATE VIEW c AS SELECT 1 AS n;
+    CREATE VIEW b AS SELECT n FROM c; CREATE VIEW d AS SELECT n FROM a";
+
+#[tokio::test]
+async fn of_two_changes_that_break_each_other_the_second_to_commit_fails() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (one, other) = tokio::join!(cluster.connect_at("h0"), cluster.connect_at("h1"));
+    let pairs = [
+        ["CREATE OR REPLACE VIEW a AS SELECT n FROM b", "CREATE OR REPLACE VIEW c AS SELECT n FROM d"],
+        ["CREATE VIEW v AS SELECT id, n FROM t GROUP BY id", "ALTER TABLE t DROP CONSTRAINT t_pkey"],
+        ["CREATE MATERIALIZED VIEW v AS SELECT n FROM t", "ALTER TABLE t ALTER n TYPE text"],
+        ["CREATE FUNCTION g(n int DEFAULT f()) RETURNS int LANGUAGE sql AS 'SELECT n'", "DROP FUNCTION f"],
+        ["CREATE FUNCTION g() RETURNS SETOF t LANGUAGE plpgsql AS 'BEGIN END'", "DROP TABLE t"],
+        ["ALTER TABLE t ADD CHECK ('s'::regclass IS NOT NULL) NOT VALID", "DROP SEQUENCE s"],
+    ];
+    for (number, [first, second]) in pairs.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]).enumerate() {
+        one.run(&format!("CREATE SCHEMA s{number}; SET search_path = s{number}; {OBJECTS}")).await;
+        one.run(&format!("BEGIN; {second}")).await;
+        other.run(&format!("SET search_path = s{number}; {first}")).await;
+        let error = one.error("COMMIT").await;
+        assert!(error.starts_with("40001") || error.starts_with("2BP01"), "{second} after {first}: {error}");
+        one.run(&format!("DROP SCHEMA s{number} CASCADE")).await;
+    }
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_change_to_something_else_or_to_what_was_rolled_back_fails_no_commit() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (one, other) = tokio::join!(cluster.connect(), cluster.connect());
+    one.run(OBJECTS).await;
+    one.run("BEGIN; CREATE VIEW v AS SELECT id FROM t; SAVEPOINT p; CREATE VIEW w AS SELECT n FROM t; ROLLBACK TO p")
+        .await;
+    other.run("TRUNCATE t; ALTER TABLE t DROP n; ALTER TABLE t RENAME id TO key").await;
+    one.run("COMMIT").await;
+    assert_eq!(one.value("SELECT count(id) FROM v").await, "0");
+}
