@@ -15,6 +15,9 @@ use sql::{DeclaredType, Environment, Parameters, Parsed, Statement};
 
 use crate::runtime::{Notices, Runtime};
 
+/// Each field has its name, and the type that it keeps to in a record.
+pub(crate) type Row = Vec<(String, Value, Type, DeclaredType)>;
+
 /// The functions that ask about the session, and whose answers do not change within a statement.
 const SESSION_FUNCTIONS: [&str; 7] = [
     "version",
@@ -76,7 +79,7 @@ impl Evaluator {
     }
 
     /// The one row of a query, or `None` if only a session can compute it.
-    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type, DeclaredType)>>> {
+    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Row>> {
         let outcome = memory::refusable(|| {
             let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
                 return Ok(None);

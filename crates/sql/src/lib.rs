@@ -58,11 +58,11 @@ pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
-pub use routine::{DeclaredType, callee_of, column_types};
+pub use routine::{callee_of, column_types};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, NameConflict, Variable, Variables};
+pub use variables::{Content, DeclaredType, NameConflict, Variable, Variables};

@@ -1,9 +1,14 @@
 //! The parameters and variables that the statements of a routine may name.
 
 use expr::Expr;
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
 
-use crate::DeclaredType;
+/// The type of a variable.
+#[derive(Clone, Copy)]
+pub struct DeclaredType {
+    pub ty: Type,
+    pub second_digits: Option<u8>,
+}
 
 #[derive(Clone, Default)]
 pub struct Variables {

@@ -373,7 +373,8 @@ impl Binder<'_> {
 
     /// A column's default, or its next identity.
     pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
-        match table.identity(column.number) {
+        // Only a partition can have a default for an identity column.
+        match table.identity(column.number).filter(|_| column.default.is_none()) {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => self.default_of(column),
         }

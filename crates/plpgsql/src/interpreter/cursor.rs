@@ -4,7 +4,7 @@ use dispatch::Rows;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
-use super::frame::Row;
+use crate::evaluator::Row;
 use crate::host::Reply;
 
 pub(super) struct Cursor {

@@ -9,10 +9,9 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use sql::{Content, DeclaredType, Parsed, Variable, Variables};
 
 use super::cursor::Cursor;
+pub(super) use crate::evaluator::Row;
 
 pub(super) type Typed = (Value, Type);
-/// Each field has its name, and the type that it keeps to in a record.
-pub(super) type Row = Vec<(String, Value, Type, DeclaredType)>;
 
 /// What only the interpreter knows about a variable.
 #[derive(Default)]

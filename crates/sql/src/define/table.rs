@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::catalog::{
     Bounds, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound, Relation, Table, TableColumn,
 };
@@ -238,7 +239,7 @@ impl Binder<'_> {
         }
         // A partition's columns may be in an order of its own.
         table.next_column = table.columns.iter().map(|column| column.number.next()).fold(table.next_column, Ord::max);
-        for check in model.checks.iter().filter(|_| including.constraints) {
+        for check in self.checks_of(model.id).iter().unique_by(|check| &check.name).filter(|_| including.constraints) {
             let condition = check.condition.renumbered(|number| numbers[&number]);
             self.add_check(table, Some(&check.name), condition, false, check.is_uninherited)?;
         }

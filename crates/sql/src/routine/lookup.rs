@@ -13,6 +13,7 @@ use crate::invocation::Callee;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
+use crate::variables::DeclaredType;
 
 pub(super) enum Resolved {
     BuiltIn(Expr),
@@ -35,13 +36,6 @@ struct Candidate {
     /// The position of the parameter that takes each argument.
     positions: Vec<usize>,
     element: Option<Type>,
-}
-
-/// The type of a variable.
-#[derive(Clone, Copy)]
-pub struct DeclaredType {
-    pub ty: Type,
-    pub second_digits: Option<u8>,
 }
 
 impl DeclaredType {

@@ -10,7 +10,7 @@ mod once;
 
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{DeclaredType, callee_of, column_types};
+pub use lookup::{callee_of, column_types};
 use model::catalog::Returns;
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;

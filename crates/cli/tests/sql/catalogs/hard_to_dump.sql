@@ -5,9 +5,9 @@ CREATE TABLE sale (id bigserial, day date, region text, size varchar(2), price i
     (START (date '2025-11-01') END (date '2025-12-01'));
 INSERT INTO sale (day, region, size) VALUES ('2025-11-02', 'de', 'az'), ('2025-11-03', 'us', 'b');
 
-CREATE TABLE shift (id int, at time(1), note varchar(9) DEFAULT 'none') PARTITION BY RANGE (at)
+CREATE TABLE shift (id int, at time(1), note text DEFAULT 'none') PARTITION BY RANGE (at)
     (START ('00:00') END ('11:59:59.9') INCLUSIVE, START ('11:59:59.9') EXCLUSIVE END ('24:00') INCLUSIVE);
-CREATE TABLE staging (note varchar(9) NOT NULL, at time(1), id int CHECK (id > 0));
+CREATE TABLE staging (note text NOT NULL, at time(1), id int CHECK (id > 0));
 INSERT INTO shift VALUES (1, '11:59:59.9'), (2, '24:00');
 ALTER TABLE shift EXCHANGE PARTITION FOR ('01:00') WITH TABLE staging;
 ALTER TABLE shift_1_prt_2 ADD CONSTRAINT later CHECK (id > 2) NOT VALID;

@@ -160,7 +160,7 @@ impl Binder<'_> {
     }
 
     /// Those of a table or a partition, and of all that it is in.
-    fn checks_of(&self, id: ObjectId) -> Vec<CheckConstraint> {
+    pub(in crate::define) fn checks_of(&self, id: ObjectId) -> Vec<CheckConstraint> {
         let holders = self.catalog.ancestors(id).into_iter().rev().chain([id]).filter_map(|id| self.catalog.get(id));
         holders.flat_map(Relation::checks).cloned().collect()
     }
