@@ -30,7 +30,7 @@ SELECT * FROM summed;
 SELECT * FROM shown;
 
 -- The actions of one ALTER TABLE go by their kinds.
-CREATE TABLE single (a int);
+CREATE TABLE single (a smallint);
 INSERT INTO single VALUES (1), (2);
 ALTER TABLE single ADD a text DEFAULT 'x' CHECK (b > 0), ALTER b SET DEFAULT 7, ADD b float8 DEFAULT 1 + random(), DROP a;
 SELECT a, b < 2 FROM single;
