@@ -108,6 +108,7 @@ pub(crate) enum Command {
         kind: ObjectKind,
         name: Name,
         if_exists: bool,
+        only: bool,
         actions: Vec<Alteration>,
     },
     Drop {
@@ -185,6 +186,8 @@ pub(crate) struct ExternalDefinition {
     pub is_writable: bool,
     pub options: Vec<(String, Vec<String>)>,
     pub rejects: Option<RejectClause>,
+    /// Set by a dump, which has made the table's own log already.
+    pub owns_log: bool,
 }
 
 /// `[LOG ERRORS [INTO table | PERSISTENTLY]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
@@ -282,6 +285,7 @@ pub(crate) enum ConstraintRule {
     Check {
         condition: ast::Expr,
         is_unvalidated: bool,
+        is_uninherited: bool,
     },
     Key(Vec<String>, Key),
     KeyUsingIndex(String, Key),
@@ -359,6 +363,7 @@ pub(crate) enum Alteration {
     DropConstraint {
         name: String,
         if_exists: bool,
+        cascade: bool,
     },
     /// Names an index, or none for SET WITHOUT CLUSTER.
     ClusterOn(Option<String>),

@@ -31,6 +31,7 @@ mod invocation;
 mod keywords;
 mod letter_case;
 mod merge;
+mod modifiers;
 mod on_conflict;
 mod orphans;
 mod partition_command;
@@ -63,7 +64,7 @@ pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
-pub use routine::{DeclaredType, callee_of, column_types};
+pub use routine::{callee_of, column_types};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
     WriteVerb,
@@ -71,4 +72,4 @@ pub use statement::{
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, NameConflict, Variable, Variables};
+pub use variables::{Content, DeclaredType, NameConflict, Variable, Variables};

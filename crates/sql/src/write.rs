@@ -396,7 +396,8 @@ impl Binder<'_> {
 
     /// A column's default, or its next identity.
     pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
-        match table.identity(column.number) {
+        // Only a partition can have a default for an identity column.
+        match table.identity(column.number).filter(|_| column.default.is_none()) {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => self.default_of(column),
         }
@@ -433,6 +434,9 @@ impl Binder<'_> {
 
     fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
+        for (stored, value) in table.columns.iter().zip(&values) {
+            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+        }
         let mut checks = self.row_checks(table, &values)?;
         checks.extend(self.partition_checks(table, &values)?);
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;

@@ -138,7 +138,13 @@ fn check_owner(Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
 }
 
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
-    let field = |(name, ty): &(String, Type)| Field { name: name.clone(), ty: *ty, origin: None, row_type: None };
+    let field = |(name, ty): &(String, Type)| Field {
+        name: name.clone(),
+        ty: *ty,
+        origin: None,
+        row_type: None,
+        modifier: None,
+    };
     callee.routine.outputs().next().map(|_| callee.columns.iter().map(field).collect())
 }
 
