@@ -96,7 +96,7 @@ impl Binder<'_> {
             let message =
                 format!("column \"{}\" of relation \"{}\" contains null values", column.name, table.name.name);
             let (query, error) =
-                self.violation(&table, &table, message, |_, values| Ok(is_null(values[position].into())))?;
+                self.violation(&table, &table, message, |values| Ok(is_null(values[position].into())))?;
             violations.push((query, SqlError::new(SqlState::NOT_NULL_VIOLATION, error.message.clone())));
         }
         Ok(violations)
