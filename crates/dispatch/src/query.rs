@@ -282,7 +282,9 @@ impl Dispatch {
         let Some(system) = &self.context.system else { return Ok(()) };
         let mut functions = HashSet::new();
         let mut note = |part: &Expr| {
-            if let Expr::SystemFunctionCall { function, .. } = part {
+            if let Expr::SystemFunctionCall { function, .. } = part
+                && !part.is_stand_in()
+            {
                 functions.insert(function.id);
             }
         };

@@ -27,6 +27,7 @@ mod aggregate;
 mod array;
 mod byte_search;
 mod context;
+mod effects;
 mod errors;
 mod eval;
 mod explain;

@@ -65,12 +65,15 @@ impl Expr {
 
     /// Whether it does something, as `pg_cancel_backend` does, and so must be evaluated for exactly its own rows.
     pub fn has_effect(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_volatile))
+        self.any_node(|node| {
+            matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_volatile) && !node.is_stand_in()
+        })
     }
 
-    /// Whether it must be evaluated even if nothing uses its value, because it has an effect or moves a sequence.
+    /// Whether it must be evaluated even if nothing uses its value, because it or a subquery that it reads has an effect
+    /// or moves a sequence.
     pub fn runs_even_if_unused(&self) -> bool {
-        self.has_effect() || self.moves_sequence()
+        self.has_effect() || self.moves_sequence() || self.any_node(Expr::is_stand_in)
     }
 
     pub fn moves_sequence(&self) -> bool {

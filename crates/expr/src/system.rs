@@ -60,6 +60,8 @@ impl FunctionId {
     pub const ROUTINE: FunctionId = FunctionId(u16::MAX - 1);
     /// Fails with a SQLSTATE and a message. It stands for a call that failed, in case no row needs that call.
     pub const FAILURE: FunctionId = FunctionId(u16::MAX - 2);
+    /// See [`crate::Expr::with_stand_in`].
+    pub const STAND_IN: FunctionId = FunctionId(u16::MAX - 3);
 }
 
 /// An id is a position in this build's list, so it is never sent. In a plan that came from another process it names no

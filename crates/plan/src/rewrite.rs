@@ -39,6 +39,18 @@ impl Logical {
         self.exprs().into_iter().any(Expr::is_volatile) || self.inputs().into_iter().any(Logical::is_volatile)
     }
 
+    /// Whether it has an effect or moves a sequence, so that it shows how often it is run.
+    pub fn runs_even_if_unused(&self) -> bool {
+        self.exprs().into_iter().any(Expr::runs_even_if_unused)
+            || self.inputs().into_iter().any(Logical::runs_even_if_unused)
+    }
+
+    /// The same rows, behind a node that no filter sinks through. It is SQL's `OFFSET 0`.
+    #[must_use]
+    pub fn fenced(self) -> Logical {
+        Logical::Limit { input: Box::new(self), offset: 0, limit: None }
+    }
+
     /// Whether this node itself changes a table.
     pub fn writes(&self) -> bool {
         self.properties().writes

@@ -221,6 +221,9 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
     let has = |position: usize, id: ColumnId| node.inputs[position].columns.iter().any(|column| column.id == id);
     let passed_on = || if has(0, column.id) { vec![(0, column)] } else { Vec::new() };
     match &node.operator {
+        // The effects must happen for the rows that the join drops too.
+        Operator::Project(exprs) if exprs.iter().any(|(_, expr)| expr.runs_even_if_unused()) => Vec::new(),
+        Operator::Filter(predicate) if predicate.runs_even_if_unused() => Vec::new(),
         Operator::Project(exprs) => match exprs.iter().find(|(made, _)| *made == column) {
             Some((_, expr)) => scanned_for(expr, parts).map(|source| (0, source)).into_iter().collect(),
             None => passed_on(),

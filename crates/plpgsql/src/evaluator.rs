@@ -127,6 +127,7 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
         Expr::Call { name, ty, .. } => {
             allows_volatile || !Expr::Call { name: name.clone(), args: Vec::new(), ty: *ty }.is_volatile()
         }
+        _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {
             let prepared = || context.system.as_ref()?.prepare(function.id).now_or_never()?.ok();

@@ -77,6 +77,10 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
+    /// The SELECT of the innermost EXISTS that is being bound.
+    pub only_exists: Option<*const ast::Select>,
+    /// How many calls of aggregates and window functions have been given a column that no equal call shares.
+    pub unshared_calls: usize,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -126,6 +130,8 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
+            only_exists: None,
+            unshared_calls: 0,
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),

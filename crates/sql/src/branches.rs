@@ -69,14 +69,14 @@ impl Branch {
     }
 
     /// One expression for the values that each of the branch's actions gives a column.
-    pub fn by_action(&self, mut values: Vec<(usize, Expr)>) -> Expr {
+    pub fn by_action(&self, binder: &mut Binder, mut values: Vec<(usize, Expr)>) -> Expr {
         let (_, last) = values.pop().expect("a branch has an action");
         values.retain(|(_, value)| *value != last);
         if values.is_empty() {
             return last;
         }
         let branches = values.into_iter().map(|(number, value)| (self.is_action(&[number]), value)).collect();
-        Expr::Case { branches, otherwise: Box::new(last) }
+        binder.guard_branches(Expr::Case { branches, otherwise: Box::new(last) })
     }
 }
 
@@ -84,6 +84,7 @@ impl Binder<'_> {
     /// `action` gives each row an [`action_number`], or NULL.
     pub fn split(&mut self, rows: Logical, action: Expr) -> Result<Split> {
         let column = self.columns.add("action", Type::Int4);
+        let action = self.guard_branches(action);
         let rows = self.attach(rows, [&action])?.extend(vec![(column, action)]);
         Ok(Split { cte: self.columns.add_cte(), rows, action: column, writes: Vec::new() })
     }

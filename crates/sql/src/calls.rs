@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::Expr;
 use model::ObjectId;
 
-use crate::invocation::{CallResult, Invocation};
+use crate::invocation::{CallResult, EarlierEffect, Invocation};
 use crate::variables::Variables;
 
 #[derive(Default)]
@@ -26,6 +26,9 @@ pub(crate) struct Calls {
     pub volatile_reads: Vec<(ObjectId, bool)>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
+    /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
+    pub effects: usize,
+    pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
     pub has_any: bool,

@@ -29,6 +29,16 @@ pub struct Invocation {
     pub is_made_once: bool,
     /// For CALL, the position of the argument that stands for each output parameter.
     pub output_arguments: Vec<Option<usize>>,
+    /// If this is set, the session runs it instead, and meets the call again in the next binding.
+    pub earlier_effect: Option<EarlierEffect>,
+}
+
+/// A call such as `nextval` that stands to the left of an interpreted one, and has not been made.
+#[derive(Clone, Debug)]
+pub struct EarlierEffect {
+    pub number: usize,
+    /// Gives one row, with its result.
+    pub query: Query,
 }
 
 #[derive(Clone, Debug)]
@@ -38,4 +48,6 @@ pub enum CallResult {
     Failed(SqlError),
     /// One call cannot stand for all of them.
     Varies,
+    /// The number and the result of an [`EarlierEffect`].
+    Effect(usize, Value),
 }

@@ -22,6 +22,7 @@ mod command;
 mod copy;
 mod deferred;
 mod define;
+mod effects;
 mod environment;
 mod external;
 mod in_memory;

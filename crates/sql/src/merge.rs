@@ -78,8 +78,8 @@ impl Binder<'_> {
             let condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
             if *is_matched { &mut matched } else { &mut unmatched }.push((condition, action_number(number)));
         }
-        let branches = vec![(is_null(joined.address.row_id.into()), first_of(unmatched))];
-        Ok(Expr::Case { branches, otherwise: Box::new(first_of(matched)) })
+        let branches = vec![(is_null(joined.address.row_id.into()), self.guard_branches(first_of(unmatched)))];
+        Ok(Expr::Case { branches, otherwise: Box::new(self.guard_branches(first_of(matched))) })
     }
 
     fn merge_deletes(&mut self, joined: &Joined, split: &mut Split) {
@@ -106,7 +106,7 @@ impl Binder<'_> {
         for position in positions {
             values.entry(position).or_insert_with(|| {
                 let value = |list: &mut BTreeMap<_, _>| list.remove(&position).unwrap_or(old[position].into());
-                branch.by_action(numbers.iter().copied().zip(assigned.iter_mut().map(value)).collect())
+                branch.by_action(self, numbers.iter().copied().zip(assigned.iter_mut().map(value)).collect())
             });
         }
         split.add(self.replace_rows(joined.found(plan, &branch), joined.table, old, values)?.0, Vec::new());
@@ -129,7 +129,7 @@ impl Binder<'_> {
             let row = self.with_defaults(table, given)?;
             by_column.iter_mut().zip(row).for_each(|(values, value)| values.push((number, value)));
         }
-        let row = by_column.into_iter().map(|values| branch.by_action(values)).enumerate().collect();
+        let row = by_column.into_iter().map(|values| branch.by_action(self, values)).enumerate().collect();
         split.add(self.store_with_defaults(plan, table, row)?.0, Vec::new());
         Ok(())
     }

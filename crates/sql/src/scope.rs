@@ -136,7 +136,8 @@ pub(crate) struct Level {
     pub clause: Clause,
     /// The clause that holds the aggregate whose arguments are being bound.
     pub around_aggregate: Option<Clause>,
-    /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
+    /// Equal subqueries are bound to different columns, as are equal volatile aggregates. So an output that has one is
+    /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.

@@ -20,22 +20,22 @@ use crate::vector::loops::map;
 use crate::{Expr, numeric};
 
 pub const FUNCTIONS: &[Overload] = &[
-    // These fail only for an unknown unit, which no filter would have hidden, or for the year of an infinity.
+    // These fail only for an unknown unit, which no filter would have hidden, or if `extract` would be infinite.
     function("extract", &[Text, Date], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
-        .infallible()
+        .infallible_if(is_finite_field)
         .means(CalendarField),
     function("extract", &[Text, Time], Numeric, extract).refined(field_type).infallible().means(DurationField),
     function("extract", &[Text, Timestamp], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
-        .infallible()
+        .infallible_if(is_finite_field)
         .means(CalendarField),
     function("extract", &[Text, TimestampTz], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
-        .infallible()
+        .infallible_if(is_finite_field)
         .means(CalendarField),
     function("extract", &[Text, Interval], Numeric, extract)
         .refined(field_type)
@@ -77,6 +77,16 @@ fn cannot_truncate<T>(unit: Unit, r: Row) -> Result<T> {
         Unit::Week | Unit::Zone | Unit::ZoneHour | Unit::ZoneMinute => unsupported(r),
         _ => fail!(INVALID_PARAMETER_VALUE, "unit \"{}\" not recognized for type {}", r.text(0), r.ty(1)),
     }
+}
+
+/// Whether a field grows with time, rather than cycles.
+fn grows(unit: Unit) -> bool {
+    unit.months() >= Some(12) || matches!(unit, Unit::IsoYear | Unit::Julian | Unit::Epoch)
+}
+
+/// Whether even an infinite date has a finite value of the field, or none.
+fn is_finite_field(args: &[Expr], _: Type) -> bool {
+    matches!(&args[0], Expr::Literal(Value::Text(name), _) if Unit::named(name).is_some_and(|unit| !grows(unit)))
 }
 
 fn field_type(args: &[Expr]) -> Option<Type> {
@@ -182,8 +192,7 @@ fn field(r: Row, date_as_timestamp: bool) -> Result<Cell> {
             if ty == Date && !date_as_timestamp && date_field(unit, 0).is_none() {
                 return unsupported(r);
             }
-            let grows = unit.months() >= Some(12) || matches!(unit, Unit::IsoYear | Unit::Julian | Unit::Epoch);
-            return ok(grows.then(|| f64::INFINITY.copysign(r.int(1) as f64)));
+            return ok(grows(unit).then(|| f64::INFINITY.copysign(r.int(1) as f64)));
         }
         Date if date_as_timestamp => timestamp_field(unit, date_to_timestamp(r.int(1))?, None),
         Date => date_field(unit, r.int(1)).map(numeric::from_int),

@@ -20,7 +20,8 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::gate::rows_that_ask;
 use super::marks::is_never_null;
-use super::reuse::Kept;
+use super::reuse::{Kept, can_be_copied};
+use super::volatile::is_drawn_anew;
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
@@ -32,7 +33,7 @@ struct Domain<'a> {
     /// Outputs the outer columns, under their own ids. It is only ever copied.
     values: Logical,
     nullable: Vec<bool>,
-    /// The correlated recursions that enclose the node, with the columns in which their rounds carry the domain.
+    /// The correlated recursions and CTEs that enclose the node, with the columns in which their rows carry the domain.
     recursions: HashMap<CteId, Vec<Column>>,
 }
 
@@ -41,6 +42,10 @@ type Pushed = (Logical, Vec<Column>);
 
 impl Domain<'_> {
     fn reaches(&self, plan: &Logical) -> bool {
+        self.is_read_by(plan) || is_drawn_anew(plan)
+    }
+
+    fn is_read_by(&self, plan: &Logical) -> bool {
         contains(plan, &|node| self.is_round(node) || self.outer.is_used_at(node))
     }
 
@@ -106,18 +111,18 @@ impl Decorrelator<'_> {
         // A left join is the same thing then, and lets the next subquery's domain be read from beneath it.
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
+        let mut columns = outer.columns.clone();
+        if !columns.is_empty() && right.is_volatile() {
+            columns.push(self.number_rows(&mut left));
+        }
+        let outer = &Outer { columns, guard: outer.guard.clone(), is_exact: outer.is_exact };
         let spellings = self.spellings(&outer.columns);
         let keys: Vec<_> = outer.columns.iter().copied().chain(spellings.iter().map(|(column, _)| *column)).collect();
         let nullable = keys.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
         let needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
         let mut kept = Vec::new();
         let source = source_of(&mut left, &needed, outer.is_exact, &mut kept);
-        // Two copies of a grouping might spell a group's value differently, and would then not join.
-        let groups = |node: &Logical| {
-            matches!(node, Logical::Aggregate { .. } | Logical::GroupingSets { .. } | Logical::Recursive { .. })
-        };
-        let must_be_stored = !spellings.is_empty() && contains(source, &groups);
-        kept.push(if must_be_stored { self.store(source)? } else { self.make_copyable(source)? });
+        kept.push(self.make_copyable(source)?);
         let reaching = source.clone().filter(outer.guard.clone());
         let mut values = match outer.columns.is_empty() {
             true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
@@ -186,10 +191,16 @@ impl Decorrelator<'_> {
                 let union = self.values_as_union(std::mem::take(columns), std::mem::take(rows));
                 return self.push(union, domain);
             }
-            Logical::With { cte, definition, body } if domain.reaches(definition) => {
-                self.inline(*cte, definition, body)?;
-                return self.push(body.take(), domain);
+            Logical::With { cte, definition, body } if domain.is_read_by(definition) => {
+                if can_be_copied(definition) {
+                    self.inline(*cte, definition, body)?;
+                    return self.push(body.take(), domain);
+                }
+                let stored = self.push_into(definition, domain)?;
+                domain.recursions.insert(*cte, stored);
+                self.push_into(body, domain)?
             }
+            Logical::Limit { input, offset: 0, limit: None } => self.push_into(input, domain)?,
             Logical::Limit { input, offset, limit } => {
                 let order = take_order(input);
                 let (input, carried) = self.push(input.take(), domain)?;

@@ -27,7 +27,7 @@ impl Lifted {
         let is_correlated = outer.is_used_by(expr);
         let mut nodes = 0;
         expr.visit(&mut |_| nodes += 1);
-        (!is_correlated || !expr.is_volatile() && nodes <= MAX_LIFTED_NODES).then_some(is_correlated)
+        (!is_correlated || nodes <= MAX_LIFTED_NODES).then_some(is_correlated)
     }
 
     /// Lifts a condition's correlated conjuncts, and returns the rest.

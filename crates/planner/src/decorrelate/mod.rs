@@ -9,6 +9,8 @@
 //! 2. [`lift`] moves the correlated predicates up into the join's condition.
 //! 3. [`domain`] feeds the right side the distinct outer values. It always works, but reads the left side twice.
 //!
+//! A [`volatile`] subquery takes the first method or the last, with a domain that has a value for each outer row.
+//!
 //! Then [`marks`] builds the third truth value of IN and ANY from joins that have only two.
 //!
 //! # Errors
@@ -29,6 +31,7 @@ mod postpone;
 mod reuse;
 #[cfg(test)]
 mod tests;
+mod volatile;
 
 use std::collections::{HashMap, HashSet};
 
@@ -39,6 +42,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
+use volatile::{has_stand_in, is_drawn_anew};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -70,12 +74,9 @@ pub fn decorrelate(
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
-        rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, decorrelator.columns, &context.rules, !speculates);
-        if !speculates {
-            // A subquery that was copied into a join's condition may have no reader left where it was.
-            rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        }
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
+        root = postpone::postpone_subqueries(root, outputs, decorrelator.columns, &context.rules, !speculates);
+        root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.
         if speculates {
@@ -89,8 +90,9 @@ pub fn decorrelate(
 }
 
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
+/// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect()
+    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect() && !contains(root, &has_stand_in)
 }
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
@@ -169,7 +171,9 @@ impl Decorrelator<'_> {
                 right = Logical::Limit { input: Box::new(right), offset: 0, limit: Some(1) };
             }
         }
-        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) {
+        // A guard among its expressions would have it computed for each row.
+        let is_drawn_once = || right.is_volatile() && correlated_columns(&left, &right).is_empty();
+        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) && !is_drawn_once() {
             guard_expressions(&mut right, &std::mem::replace(&mut guard, Expr::TRUE));
         }
 
@@ -203,7 +207,7 @@ impl Decorrelator<'_> {
             Logical::Values { columns, mut rows } if rows.len() == 1 && flattens() => {
                 left.extend(columns.into_iter().zip(rows.remove(0)).collect())
             }
-            mut right if !outer.is_used_in(&right) => {
+            mut right if !outer.is_used_in(&right) && !is_drawn_anew(&right) => {
                 self.rewrite(&mut right)?;
                 left.join(JoinKind::Inner, right, Expr::TRUE)
             }
@@ -221,7 +225,7 @@ impl Decorrelator<'_> {
             Logical::Aggregate { input, keys, mut aggregates } if keys.is_empty() => {
                 let is_local =
                     !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
-                let may_lift = is_local && rules.is_enabled(Rule::PredicateLifting);
+                let may_lift = is_local && !is_volatile && rules.is_enabled(Rule::PredicateLifting);
                 match may_lift.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
                     Some((Lifted { mut plan, predicates, .. }, keys)) => {
                         rules.record(Rule::PredicateLifting);
@@ -251,7 +255,8 @@ impl Decorrelator<'_> {
         mut condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
-        let lifted = self.rules.is_enabled(Rule::PredicateLifting).then(|| self.lift(right.clone(), outer)).flatten();
+        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !right.is_volatile();
+        let lifted = may_lift.then(|| self.lift(right.clone(), outer)).flatten();
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);
         };
@@ -359,6 +364,9 @@ fn has_exactly_one_row(plan: &Logical) -> bool {
 /// A plan that has a row just when this one does.
 fn for_existence(plan: Logical) -> Logical {
     match plan {
+        // The binder has already dropped the effects that PostgreSQL does.
+        _ if plan.exprs().into_iter().any(Expr::runs_even_if_unused) => plan,
+        Logical::Aggregate { ref keys, .. } if keys.is_empty() && plan.runs_even_if_unused() => plan,
         Logical::Aggregate { keys, .. } if keys.is_empty() => Logical::unit(),
         Logical::Limit { input, offset: 0, limit: None | Some(1..) }
         | Logical::Aggregate { input, .. }

@@ -7,19 +7,39 @@
 //!
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
-use expr::{Column, CompareOp, Expr, SortKey};
+use expr::{Column, ColumnId, CompareOp, Expr, SortKey};
+use itertools::Itertools;
 use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::pass_on;
-use super::reuse::Kept;
+use super::reuse::{Kept, is_repeatable};
+use crate::rewrite::prune_with_subqueries;
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 
 /// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
-pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {
-    Postponer { columns, rules, is_exact }.settled(root)
+pub(super) fn postpone_subqueries(
+    root: Logical,
+    outputs: &ColumnSet,
+    columns: &mut Columns,
+    rules: &Rules,
+    is_exact: bool,
+) -> Logical {
+    let mut postponer = Postponer { columns, rules, is_exact, may_copy_what_varies: true, varying_copies: Vec::new() };
+    if !is_exact {
+        return postponer.settled(root);
+    }
+    let mut postponed = postponer.settled(root.clone());
+    // A subquery that was copied into a join's condition may have no reader left where it was.
+    prune_with_subqueries(&mut postponed, outputs.clone(), rules);
+    if postponer.has_two_versions(&postponed) {
+        postponer.may_copy_what_varies = false;
+        postponed = postponer.settled(root);
+        prune_with_subqueries(&mut postponed, outputs.clone(), rules);
+    }
+    postponed
 }
 
 #[derive(Clone)]
@@ -80,6 +100,14 @@ impl Partial {
             if is_ready { ready.extend(makes) } else { waiting.extend(makes) }
         }
         ready
+    }
+
+    /// The columns of the pending subqueries that might give another result if they were computed again.
+    fn varying_columns(&self) -> ColumnSet {
+        let varies = |pending: &&Pending| {
+            matches!(&pending.computation, Computation::Subquery(_, plan) if !is_repeatable(plan))
+        };
+        self.pending.iter().filter(varies).flat_map(|pending| pending.makes.iter().copied()).collect()
     }
 
     fn is_waited_for_by(&self, expr: &Expr) -> bool {
@@ -153,9 +181,21 @@ struct Postponer<'a> {
     columns: &'a mut Columns,
     rules: &'a Rules,
     is_exact: bool,
+    /// Whether to copy a subquery whose copies might disagree, in the hope that only one will be read.
+    may_copy_what_varies: bool,
+    /// The columns of such subqueries, each with that of a copy.
+    varying_copies: Vec<(ColumnId, ColumnId)>,
 }
 
 impl Postponer<'_> {
+    /// Whether a plan computes a subquery twice, and might get two results.
+    fn has_two_versions(&self, plan: &Logical) -> bool {
+        let mut made = ColumnSet::new();
+        plan.visit(&mut |node| made.extend(ids(&node.new_columns())));
+        let mut copied = self.varying_copies.iter().filter(|(_, copy)| made.contains(copy)).map(|pair| pair.0);
+        copied.clone().any(|original| made.contains(&original)) || !copied.all_unique()
+    }
+
     fn settled(&mut self, node: Logical) -> Logical {
         self.postpone(node, Goal::None).attach_all()
     }
@@ -163,7 +203,7 @@ impl Postponer<'_> {
     fn postpone(&mut self, mut node: Logical, goal: Goal) -> Partial {
         match node {
             Logical::Join { kind, left, right, .. }
-                if is_subquery(&kind) && goal != Goal::None && !is_volatile(&kind, &right) =>
+                if is_subquery(&kind) && goal != Goal::None && (goal == Goal::Limit || !is_volatile(&kind, &right)) =>
             {
                 let mut partial = self.postpone(*left, goal);
                 partial.pending.push(Pending::subquery(kind, self.settled(*right)));
@@ -232,13 +272,19 @@ impl Postponer<'_> {
             left = left.attach(columns_of(&keys));
             right = right.attach(columns_of(&keys));
         }
+        if !self.may_copy_what_varies {
+            let varying = &left.varying_columns() & &left.with_sources(condition.columns());
+            left = left.attach(varying);
+        }
         // Only what waits for a subquery stays pending when it is copied.
         let ready = &left.ready_columns() & &left.with_sources(condition.columns());
         left = left.attach(ready);
         let needed = left.with_sources(condition.columns());
         let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
         let originals = Partial { pending, ..Partial::complete(Logical::unit()) };
+        let varying = originals.varying_columns();
         let (copies, renamed) = originals.attach_all().duplicate(self.columns);
+        self.varying_copies.extend(varying.into_iter().filter_map(|id| Some((id, renamed.get(&id)?.id))));
         rename(&mut condition, &renamed);
         right.pending.extend(self.postpone(copies, Goal::FilterOrJoin).pending);
         if right.is_waited_for_by(&condition) {
@@ -259,7 +305,7 @@ fn equalities_between(condition: &Expr, left: &ColumnSet, right: &ColumnSet) -> 
     conjuncts
 }
 
-/// How often a volatile subquery is evaluated shows in the answer, so it stays where it was written.
+/// How often a volatile subquery is evaluated shows in the answer, so it passes only the limit of its own query.
 fn is_volatile(kind: &JoinKind, subquery: &Logical) -> bool {
     subquery.is_volatile() || matches!(kind, JoinKind::Mark { test, .. } if test.is_volatile())
 }

@@ -26,7 +26,7 @@ use crate::locus::Sites;
 use crate::path::Path;
 use crate::place::Move;
 use crate::runtime_filter::FILTER_BYTES_PER_ROW;
-use crate::scalar::{columns_of, ids};
+use crate::scalar::{columns_of, equal_means_same, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
 const LEAST_RETURN: f64 = 1.5;
@@ -173,8 +173,10 @@ fn is_repeatable_path(path: &Path) -> bool {
             let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
             join.kind != JoinKind::Single && keys.chain(&join.residual).all(is_repeatable)
         }
-        // A partial one may drop other repeats each time, which changes no key.
-        Operator::Aggregate { aggregates, .. } => aggregates.is_empty(),
+        // A partial one may drop other repeats each time, which changes no key. But any may keep `1.0` or `1.00`.
+        Operator::Aggregate { keys, aggregates, .. } => {
+            aggregates.is_empty() && keys.iter().all(|key| equal_means_same(key.ty))
+        }
         Operator::Motion(_) | Operator::UnionAll { .. } | Operator::CteScan { .. } => true,
         _ => false,
     };

@@ -23,11 +23,11 @@ use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
 pub use outer_joins::full_to_left;
-pub use prune::prune;
+pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
 pub use updates::carry_only_changes;
 
-use crate::scalar::ColumnSet;
+use crate::scalar::{ColumnSet, ids, substitute};
 use crate::subquery_joins::is_subquery;
 
 pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
@@ -50,8 +50,10 @@ pub fn simplify(node: &mut Logical, context: &Context) {
     node.inputs_mut().into_iter().for_each(|input| simplify(input, context));
     // As in PostgreSQL these are put in first, so that a NULL beside `a / 0` does not hide its error.
     let constants = if let Logical::Project { input, .. } = node { constants_of(input) } else { Vec::new() };
+    let passed_on = if constants.is_empty() { ColumnSet::new() } else { ids(&node.outputs()) };
     for expr in node.exprs_mut() {
-        if !constants.is_empty() {
+        // A column that is only passed on stays where it was made, so that a subquery's guard can test it.
+        if !constants.is_empty() && expr.as_column().is_none_or(|column| !passed_on.contains(&column.id)) {
             expr.replace(&mut |part| {
                 let (_, value) = constants.iter().find(|(column, _)| part.as_column() == Some(*column))?;
                 context.rules.try_fire(Rule::ValuesFolding).then(|| value.clone())
@@ -68,8 +70,10 @@ fn constants_of(node: &Logical) -> Vec<(Column, Expr)> {
         Logical::Values { columns, rows } if rows.len() == 1 => {
             columns.iter().copied().zip(rows[0].iter().cloned()).filter(is_constant).collect()
         }
-        Logical::Project { input, exprs } if !constants_of(input).is_empty() => {
-            exprs.iter().filter(|output| is_constant(output)).cloned().collect()
+        Logical::Project { input, exprs } => {
+            let constants = constants_of(input);
+            let outputs = exprs.iter().filter(|(_, expr)| !constants.is_empty() && expr.children().is_empty());
+            outputs.map(|(column, expr)| (*column, substitute(expr.clone(), &constants))).filter(is_constant).collect()
         }
         Logical::Join { kind, left, .. } if is_subquery(kind) => constants_of(left),
         _ => Vec::new(),

@@ -14,9 +14,16 @@ use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 use super::outer_joins::{equated_columns, is_unique};
 use super::writes;
 use crate::scalar::{ColumnSet, columns_of, ids};
+use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: false, read: HashMap::new() }.prune(root, wanted);
+}
+
+/// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
+/// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
+pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
+    Pruner { rules, has_subqueries: true, read: HashMap::new() }.prune(root, wanted);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -25,6 +32,7 @@ fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
 
 struct Pruner<'a> {
     rules: &'a Rules,
+    has_subqueries: bool,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
 }
@@ -74,7 +82,7 @@ impl Pruner<'_> {
                 };
                 if changes_nothing
                     && !writes(right)
-                    && !(*kind == JoinKind::Left && right.has_effect())
+                    && (self.has_subqueries && is_subquery(kind) || !right.runs_even_if_unused())
                     && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
                 {
                     *node = left.take();

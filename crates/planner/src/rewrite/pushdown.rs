@@ -58,11 +58,23 @@ impl Pushdown<'_> {
             return empty(node.outputs());
         }
         if self.has_subqueries && joins_subquery(&node) {
-            return filtered(node, predicates);
+            return self.sink_past_effects(node, predicates);
         }
         let stays = |predicate: &Expr| predicate.is_volatile() || self.has_subqueries && predicate.can_fail();
         let (staying, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(stays);
         filtered(self.sink_repeatable(node, predicates), staying)
+    }
+
+    /// A subquery that has an effect is not postponed, so the predicates that do not read it must pass its join instead.
+    fn sink_past_effects(&self, mut node: Logical, mut predicates: Vec<Expr>) -> Logical {
+        if node.runs_even_if_unused()
+            && let Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, left, .. } = &mut node
+        {
+            let lefts = ids(&left.outputs());
+            let is_early = |it: &mut Expr| it.columns().is_subset(&lefts) && !it.is_volatile() && !it.can_fail();
+            **left = self.sink(left.take(), predicates.extract_if(.., is_early).collect());
+        }
+        filtered(node, predicates)
     }
 
     fn sink_repeatable(&self, mut node: Logical, mut predicates: Vec<Expr>) -> Logical {
@@ -337,6 +349,14 @@ fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown)
         // This is not optional, because PostgreSQL raises none of the input's errors.
         _ if limit == Some(0) && !writes(&input) => empty(input.outputs()),
         _ if is_empty(&input) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => empty(input.outputs()),
+        // As in PostgreSQL, effects happen for the rows that are skipped, and for none after the last that is wanted.
+        Logical::Project { input, exprs } if exprs.iter().any(|(_, expr)| expr.runs_even_if_unused()) => {
+            let Some(limit) = limit else {
+                return Logical::Limit { input: Box::new(input.project(exprs)), offset, limit };
+            };
+            let read = limited(*input, 0, Some(limit.saturating_add(offset)), pushdown).project(exprs);
+            if offset == 0 { read } else { Logical::Limit { input: Box::new(read), offset, limit: None } }
+        }
         Logical::Project { input, exprs } if rules.try_fire(Rule::LimitPushdown) => {
             limited(*input, offset, limit, pushdown).project(exprs)
         }

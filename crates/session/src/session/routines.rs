@@ -133,11 +133,17 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
+        if let Some(mut effect) = earlier_effect {
+            self.make_advisory_calls(&mut effect.query.root, view).await?;
+            let result = self.arguments(effect.query, view).await?.remove(0);
+            self.adopt_assignments().await?;
+            return Ok((CallResult::Effect(effect.number, result), None));
+        }
         // A call that may not be needed could recur for ever.
         if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
             return Ok((CallResult::Varies, None));

@@ -74,6 +74,8 @@ impl Binder<'_> {
                 _ if writes => rows.plan = rows.plan.after(id, definition),
                 0 => {}
                 1 if !materialized && !definition.is_volatile() => inline(&mut rows.plan, id, definition),
+                // PostgreSQL computes such a query as it is written, whichever of its rows are wanted.
+                _ if materialized || definition.runs_even_if_unused() => share(&mut rows.plan, id, definition.fenced()),
                 _ => share(&mut rows.plan, id, definition),
             }
         }

@@ -83,6 +83,17 @@ impl Targets {
     }
 }
 
+/// Has a limit keep the rows that it would skip, since PostgreSQL computes their outputs too. Returns how many they are.
+fn take_offset(plan: &mut Logical) -> u64 {
+    match plan {
+        Logical::Limit { offset, limit, .. } if *limit != Some(0) => {
+            *limit = limit.map(|limit| limit.saturating_add(*offset));
+            std::mem::take(offset)
+        }
+        _ => 0,
+    }
+}
+
 impl Binder<'_> {
     /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
     pub fn sort_keys(&mut self, keys: &[ast::OrderKey]) -> Result<Vec<SortKey>> {
@@ -152,11 +163,16 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, an output that has an effect is computed last, unless rows are sorted or told apart by it.
-    /// Otherwise `SELECT pg_cancel_backend(pid) ... LIMIT 1` would cancel more than one.
+    /// Otherwise `SELECT pg_cancel_backend(pid) ... LIMIT 1` would cancel more than one, and `nextval` would not follow the order.
     pub(super) fn deliver(&mut self, plan: Logical, mut targets: Targets, ordering: &Ordering) -> Result<Rows> {
         let mut postponed = Vec::new();
+        // The other volatile outputs go along, so that `currval` stays after `nextval`.
+        let all_come_last =
+            !ordering.is_empty() && targets.exprs.iter().any(|it| self.any_operand(it, Expr::runs_even_if_unused));
         for target in 0..targets.names.len() {
-            if targets.exprs[target].has_effect() && !targets.is_key(target) {
+            let output = &targets.exprs[target];
+            let comes_last = output.has_effect() || all_come_last && self.any_operand(output, Expr::is_volatile);
+            if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
             }
         }
@@ -164,8 +180,11 @@ impl Binder<'_> {
             return self.deliver_at_once(plan, targets, ordering);
         }
         // The columns that they read go along as further outputs.
+        let late = self.late_operands(postponed.iter().map(|(_, expr)| expr), &targets.exprs);
         let mut read = Vec::new();
-        postponed.iter().for_each(|(_, expr)| expr.visit(&mut |part| read.extend(part.as_column())));
+        for expr in postponed.iter().map(|(_, expr)| expr).chain(late.iter().flat_map(|id| self.deferred[id].exprs())) {
+            expr.visit(&mut |part| read.extend(part.as_column().filter(|column| !late.contains(&column.id))));
+        }
         let outputs = targets.names.len();
         targets.names.resize(targets.exprs.len() + read.len(), "?column?".to_owned());
         targets.exprs.extend(read.iter().map(|column| Expr::Column(*column)));
@@ -174,12 +193,21 @@ impl Binder<'_> {
         rows.outputs.truncate(outputs);
         let mut carrier =
             |part: &Expr| Some(carried[read.iter().position(|it| part.as_column() == Some(*it))?].1.clone());
+        for (_, operand) in self.deferred.iter_mut().filter(|(id, _)| late.contains(id)) {
+            operand.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier));
+        }
+        let skipped = if all_come_last && ordering.offset.is_some() { take_offset(&mut rows.plan) } else { 0 };
         for (target, mut expr) in postponed {
             expr.replace(&mut carrier);
             rows.outputs[target].1 = expr;
         }
-        let (plan, fields) = self.materialize(rows)?;
-        Ok(Rows { plan, outputs: fields.into_iter().map(|field| (field.name, field.column.into())).collect() })
+        // A literal that has no type yet may still get one from an INSERT or a UNION.
+        let typed: Vec<_> = rows.outputs.iter_mut().filter(|(_, output)| output.ty() != Type::Unknown).collect();
+        let (plan, columns) =
+            self.project(rows.plan, typed.iter().map(|(name, output)| (name.as_str(), output.clone())))?;
+        typed.into_iter().zip(columns).for_each(|((_, output), column)| *output = column.into());
+        let plan = if skipped > 0 { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
+        Ok(Rows { plan, outputs: rows.outputs })
     }
 
     fn deliver_at_once(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {

@@ -51,6 +51,16 @@ impl Binder<'_> {
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
+            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
+            let counts_rows = having.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
+            if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
+                // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
+                for output in &mut targets.exprs {
+                    if binder.any_operand(output, Expr::runs_even_if_unused) && !binder.moves_sequence(output) {
+                        *output = Expr::null(output.ty());
+                    }
+                }
+            }
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();
@@ -119,9 +129,10 @@ impl Binder<'_> {
     }
 
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
+        let unshared_calls = self.unshared_calls;
         let bound = self.scalar(item)?;
         self.infer_from(&bound);
-        if self.has_deferred(&bound) {
+        if self.has_deferred(&bound) || self.unshared_calls > unshared_calls {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }
         Ok(bound)

@@ -104,14 +104,18 @@ impl Binder<'_> {
                 conjuncts.push(expr::compare(CompareOp::Gt, in_left.clone(), in_right.clone())?);
                 expr::call("-", vec![in_left, in_right])?
             }
-            _ => return Ok(Rows::new(plan.filter(only_left(in_left, in_right)?), fields)),
+            _ => {
+                let plan = plan.filter(only_left(in_left, in_right)?).keep(columns_of(&fields));
+                return Ok(Rows::new(plan.fenced(), fields));
+            }
         };
         let mut plan = plan.filter(Expr::all(conjuncts));
         if all {
             let column = self.columns.add("copy", Type::Int8);
             plan = self.plan_series(plan, Series::counting(column, copies))?;
         }
-        Ok(Rows::new(plan, fields))
+        // As in PostgreSQL, a filter never meets the rows that EXCEPT leaves out.
+        Ok(Rows::new(if operator == SetOperator::Except { plan.fenced() } else { plan }, fields))
     }
 }
 

@@ -211,7 +211,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
             }
         }
-        Ok(choice)
+        Ok(self.guard_branches(choice))
     }
 
     /// Repeats each row for each value of the sets. If `is_numbered`, also gives a column that counts those from 1.

@@ -15,7 +15,6 @@ use super::lookup::Call;
 use super::once;
 use crate::Statement;
 use crate::binder::Binder;
-use crate::deferred::Deferred;
 use crate::invocation::Callee;
 use crate::query::Rows;
 use crate::refusal::refuse;
@@ -91,9 +90,8 @@ impl Binder<'_> {
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
-        let plan = Box::new(plan.project(vec![(value, columns[0].into())]));
-        self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
-        Ok(Some(value.into()))
+        let plan = plan.project(vec![(value, columns[0].into())]);
+        Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).pop())
     }
 
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {

@@ -49,7 +49,7 @@ impl Binder<'_> {
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty),
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
-            CallResult::Varies => for_each_row(call),
+            CallResult::Varies | CallResult::Effect(..) => for_each_row(call),
         })
     }
 
@@ -63,7 +63,7 @@ impl Binder<'_> {
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies if self.recorder.is_some() && self.has_constant_arguments(&call) => Expr::null(ty),
-            CallResult::Varies => return Err(needs_constant_arguments(&call)),
+            CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
         };
         self.set_in_select_list("unnest", vec![array])
     }
@@ -90,7 +90,7 @@ impl Binder<'_> {
             CallResult::Varies if !routine.returns_set && call.callee.columns.len() == 1 => {
                 return self.project(Logical::unit(), [("value", for_each_row(call)), ("ordinality", Expr::bigint(1))]);
             }
-            CallResult::Varies => return Err(needs_constant_arguments(&call)),
+            CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
         };
         let names = call.callee.columns.iter().map(|(name, _)| name.as_str()).chain(["ordinality"]);
         let columns: Vec<_> = names.zip(types()).map(|(name, ty)| self.columns.add(name, ty)).collect();
@@ -120,11 +120,16 @@ impl Binder<'_> {
 
     fn has_constant_arguments(&self, call: &Call) -> bool {
         call.arguments.iter().all(|argument| {
-            // A subquery would be run apart from the statement's WITH.
-            let needed = self.columns_needed_by(argument);
-            needed.iter().all(|id| self.deferred.contains_key(id) && self.ctes.is_empty())
-                && (call.is_made_once || !argument.is_volatile())
+            // A subquery that uses no column has one value, whatever its effects.
+            let mut value = argument.clone();
+            value.remove_stand_ins();
+            self.needs_no_row(argument) && (call.is_made_once || !self.any_operand(&value, Expr::is_volatile))
         })
+    }
+
+    pub(super) fn needs_no_row(&self, value: &Expr) -> bool {
+        // A subquery would be run apart from the statement's WITH.
+        self.columns_needed_by(value).iter().all(|id| self.deferred.contains_key(id) && self.ctes.is_empty())
     }
 
     /// While the result is not known, there are no rows.
@@ -155,7 +160,8 @@ impl Binder<'_> {
             let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };
             // The arguments' subqueries may be needed again, if the call turns out to vary.
             let deferred = self.deferred.clone();
-            self.calls.pending = Some(self.invocation(call)?);
+            let earlier_effect = self.calls.first_effect.take();
+            self.calls.pending = Some(Invocation { earlier_effect, ..self.invocation(call)? });
             self.deferred = deferred;
         }
         Ok(CallResult::Rows(Arc::default()))
@@ -172,9 +178,13 @@ impl Binder<'_> {
 
     pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
         let Call { callee, arguments, is_made_once, output_arguments } = call;
-        let (root, columns) = self.project(Logical::unit(), arguments.into_iter().map(|value| ("argument", value)))?;
+        let arguments = self.query_of(arguments)?;
+        Ok(Invocation { callee, arguments, is_made_once, output_arguments, earlier_effect: None })
+    }
+
+    pub(super) fn query_of(&mut self, values: Vec<Expr>) -> Result<Query> {
+        let (root, columns) = self.project(Logical::unit(), values.into_iter().map(|value| ("argument", value)))?;
         let outputs = columns.into_iter().map(|column| (String::new(), column)).collect();
-        let arguments = Query { root, outputs, columns: self.columns.clone() };
-        Ok(Invocation { callee, arguments, is_made_once, output_arguments })
+        Ok(Query { root, outputs, columns: self.columns.clone() })
     }
 }

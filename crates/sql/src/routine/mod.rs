@@ -3,6 +3,7 @@
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
 //! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
 
+mod earlier_effects;
 mod inline;
 mod interpreted;
 mod lookup;

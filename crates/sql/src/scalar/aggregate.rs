@@ -66,12 +66,16 @@ impl Request<'_, '_> {
         let aggregate =
             Aggregate { function, args, distinct: self.distinct, filter: self.filter.clone(), order_by, ty };
         let name = format!("{function:?}").to_lowercase();
+        if let Some(filter) = &self.filter {
+            aggregate.exprs().for_each(|argument| self.binder.guard_by_filter(argument, filter));
+        }
+        let may_be_shared = self.binder.may_share_call(aggregate.exprs());
         match &self.place {
             Place::Window(over) => self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty),
             Place::Group(level) => {
                 let aggregates = &mut self.binder.levels[*level].aggregates;
                 let existing = aggregates.iter().find(|(_, other)| *other == aggregate).map(|(column, _)| *column);
-                Expr::Column(existing.unwrap_or_else(|| {
+                Expr::Column(existing.filter(|_| may_be_shared).unwrap_or_else(|| {
                     aggregates.push((self.binder.columns.add(name, ty), aggregate));
                     aggregates[aggregates.len() - 1].0
                 }))
@@ -128,8 +132,7 @@ impl Request<'_, '_> {
                 return Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, "function array_agg(unknown) is not unique"));
             }
             ("array_agg", [arg]) => {
-                let value = if self.distinct { self.binder.evaluated_once(arg.clone()) } else { arg.clone() };
-                let Aggregate { function, args, order_by, ty, .. } = array_agg(value, self.distinct, order_by)?;
+                let Aggregate { function, args, order_by, ty, .. } = array_agg(arg.clone(), self.distinct, order_by)?;
                 return Ok(self.add(function, args, order_by, ty));
             }
             ("median", [arg]) => return self.median(arg.clone(), missing),
@@ -273,7 +276,7 @@ impl Binder<'_> {
         self.level().around_aggregate = Some(around);
         let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call));
         self.level().around_aggregate = None;
-        let args: Vec<_> = args?.into_iter().map(expr::fixed_scale).collect();
+        let mut args: Vec<_> = args?.into_iter().map(expr::fixed_scale).collect();
         let after_arguments = self.referenced_levels.len();
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         if call.distinct {
@@ -285,6 +288,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         let filter = filter.map(|filter| self.evaluated_once(filter));
+        self.draw_keys_apart(&mut args, &mut order_by, call.distinct);
         let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),
             None if call.within_group.is_empty() => {

@@ -11,7 +11,6 @@ use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
 use super::{coerce_or, not_if};
 use crate::binder::Binder;
-use crate::deferred::Deferred;
 use crate::refusal::refuse;
 use crate::set_functions::natural_order;
 use crate::syntax::{ast, syntax_error};
@@ -55,9 +54,9 @@ impl Binder<'_> {
         let [column] = columns[..] else { return Err(syntax_error("subquery must return only one column")) };
         let aggregate = array_agg(column.into(), false, natural_order(&mut plan))?;
         let array = self.columns.add("array", aggregate.ty);
-        let plan = Box::new(plan.aggregate(Vec::new(), vec![(array, aggregate)]));
-        self.deferred.insert(array.id, Deferred::Subquery { kind: JoinKind::Single, plan });
-        Ok(Expr::Coalesce(vec![array.into(), expr::empty_array(array.ty)]))
+        let plan = plan.aggregate(Vec::new(), vec![(array, aggregate)]);
+        let value = self.defer_subquery(JoinKind::Single, plan, &[array]).remove(0);
+        Ok(Expr::Coalesce(vec![value, expr::empty_array(array.ty)]))
     }
 
     /// `t.a[1]`, `(record).field` and the like.

@@ -81,6 +81,8 @@ impl Binder<'_> {
         };
         let (a, b) = pairs.next_back().expect("rows are not empty");
         pairs.try_rfold(expr::compare(op, a, b)?, |rest, (a, b)| {
+            let a = self.evaluated_once(a);
+            let b = self.evaluated_once(b);
             let decided = expr::compare(strict, self.copy_of(&a)?, self.copy_of(&b)?)?;
             Ok(Expr::Or(vec![decided, Expr::And(vec![expr::compare(CompareOp::Eq, a, b)?, rest])]))
         })

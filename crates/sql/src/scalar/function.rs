@@ -80,7 +80,8 @@ impl Binder<'_> {
             _ if let Some(value) = self.user_function(name, &call.args)? => Ok(value),
             _ => {
                 let args = self.arguments(name, &call.args)?;
-                self.scalar_function(name, args)
+                let value = self.scalar_function(name, args)?;
+                self.in_order_of_calls(call, value)
             }
         }
     }

@@ -43,16 +43,17 @@ impl Binder<'_> {
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
         let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
-        if let [first, rest @ ..] = columns.as_slice() {
-            let subquery = Deferred::Subquery { kind: JoinKind::Single, plan: Box::new(plan.project(renamed)) };
-            self.deferred.insert(first.id, subquery);
-            self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
-        }
-        Ok(columns.into_iter().map(Expr::Column).collect())
+        Ok(self.defer_subquery(JoinKind::Single, plan.project(renamed), &columns))
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
-        let (plan, _) = self.subquery(query)?;
+        let outer = self.only_exists.take();
+        if let ast::Body::Select(select) = &query.body {
+            self.only_exists = Some(std::ptr::from_ref(select));
+        }
+        let bound = self.subquery(query);
+        self.only_exists = outer;
+        let (plan, _) = bound?;
         // PostgreSQL evaluates such a call for no row, one or many, depending on the subquery's form.
         let mut moves_sequence = false;
         plan.visit(&mut |node| moves_sequence |= node.exprs().into_iter().any(Expr::moves_sequence));
@@ -64,8 +65,7 @@ impl Binder<'_> {
 
     pub(super) fn mark(&mut self, plan: Logical, test: Expr) -> Expr {
         let mark = self.columns.add("subquery", Type::Bool);
-        self.deferred.insert(mark.id, Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan: Box::new(plan) });
-        mark.into()
+        self.defer_subquery(JoinKind::Mark { mark, test }, plan, &[mark]).remove(0)
     }
 
     /// An expression that can be repeated and still give one value for each row.
@@ -111,7 +111,10 @@ impl Binder<'_> {
         if self.deferred.is_empty() {
             return Ok(plan);
         }
-        for id in exprs.into_iter().flat_map(Expr::columns) {
+        // A condition is written before what it guards, so in this order a guard has the columns that it tests.
+        let mut used = Vec::new();
+        exprs.into_iter().for_each(|expr| expr.visit(&mut |part| used.extend(part.as_column())));
+        for Column { id, .. } in used {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {

@@ -157,12 +157,14 @@ impl Binder<'_> {
     pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
         let call = WindowCall { function, frame: over.frame.clone() };
         let column = self.columns.add(name, ty);
+        let alone = Window { partition_by: Vec::new(), order_by: Vec::new(), calls: vec![(column, call.clone())] };
+        let may_be_shared = self.may_share_call(alone.exprs());
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()
             .find(|window| window.partition_by == over.partition_by && window.order_by == over.order_by)
         {
-            Some(window) => match window.calls.iter().find(|(_, other)| *other == call) {
+            Some(window) => match window.calls.iter().find(|(_, other)| may_be_shared && *other == call) {
                 Some((existing, _)) => return Expr::Column(*existing),
                 None => window.calls.push((column, call)),
             },

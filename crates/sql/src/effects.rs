@@ -1,0 +1,177 @@
+//! Has what is set aside as [`Deferred`] run for the rows that PostgreSQL would run it for.
+//!
+//! A subquery that has an effect gets a [stand-in](Expr::with_stand_in), so that it is treated as the effect itself
+//! would be. A volatile operand that is computed into a column gets the conditions of the branches that it is in.
+//!
+//! Invariant: a condition that is repeated in the definition of such a column is not volatile.
+
+use std::collections::BTreeSet;
+
+use expr::{Column, ColumnId, Expr, SortKey};
+use plan::logical::{JoinKind, Logical};
+
+use crate::binder::Binder;
+use crate::deferred::Deferred;
+use crate::scalar::{is_null, not};
+
+/// One step of a CASE, COALESCE, AND or OR.
+struct Branch<'e> {
+    /// What every row that comes this far evaluates.
+    tested: &'e mut Expr,
+    /// Turns that into the condition under which the row goes no further.
+    stops_if: fn(Expr) -> Expr,
+    /// What a row that stops here evaluates.
+    result: Option<&'e Expr>,
+}
+
+fn branches_of<'e>(choice: &'e mut Expr) -> Vec<Branch<'e>> {
+    let in_turn = |parts: &'e mut Vec<Expr>, stops_if| {
+        parts.iter_mut().map(|tested| Branch { tested, stops_if, result: None }).collect()
+    };
+    match choice {
+        Expr::Or(parts) => in_turn(parts, |part| part),
+        Expr::And(parts) => in_turn(parts, not),
+        Expr::Coalesce(parts) => in_turn(parts, |part| not(is_null(part))),
+        Expr::Case { branches, otherwise } => {
+            let pairs = branches.iter_mut().map(|(when, then)| (when, Some(&*then))).chain([(&mut **otherwise, None)]);
+            pairs.map(|(tested, result)| Branch { tested, stops_if: |when| when, result }).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Binder<'_> {
+    /// Sets a subquery aside, and returns how to read each of the columns that it makes.
+    pub fn defer_subquery(&mut self, kind: JoinKind, plan: Logical, columns: &[Column]) -> Vec<Expr> {
+        let has_effect = plan.runs_even_if_unused();
+        if let [first, rest @ ..] = columns {
+            self.deferred.insert(first.id, Deferred::Subquery { kind, plan: Box::new(plan) });
+            self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
+        }
+        let values = columns.iter().copied().map(Expr::Column);
+        values.map(|value| if has_effect { value.with_stand_in() } else { value }).collect()
+    }
+
+    /// The volatile operands that an expression waits for.
+    pub fn operands_of(&self, expr: &Expr) -> BTreeSet<ColumnId> {
+        if !self.has_deferred(expr) {
+            return BTreeSet::new();
+        }
+        let mut needed = self.columns_needed_by(expr);
+        needed.retain(|id| matches!(self.deferred.get(id), Some(Deferred::Computed(..))));
+        needed
+    }
+
+    /// The volatile operands of `late` that can wait with them, because neither `early` nor a subquery needs them.
+    pub fn late_operands<'e>(&self, late: impl Iterator<Item = &'e Expr>, early: &[Expr]) -> BTreeSet<ColumnId> {
+        let needed: BTreeSet<_> = late.flat_map(|expr| self.columns_needed_by(expr)).collect();
+        let mut operands = BTreeSet::new();
+        let mut needed_early: BTreeSet<_> = early.iter().flat_map(|expr| self.operands_of(expr)).collect();
+        for id in needed {
+            match self.deferred.get(&id) {
+                Some(Deferred::Computed(..)) => _ = operands.insert(id),
+                Some(other) => needed_early.extend(other.exprs().into_iter().flat_map(|expr| self.operands_of(expr))),
+                None => {}
+            }
+        }
+        &operands - &needed_early
+    }
+
+    /// Whether an expression or one of its volatile operands passes a test.
+    pub fn any_operand(&self, expr: &Expr, test: fn(&Expr) -> bool) -> bool {
+        test(expr) || self.operands_of(expr).iter().flat_map(|id| self.deferred[id].exprs()).any(test)
+    }
+
+    /// Whether an expression, or anything that it waits for, calls `nextval` or `setval`.
+    pub fn moves_sequence(&self, expr: &Expr) -> bool {
+        let mut moves = self.any_operand(expr, Expr::moves_sequence);
+        for id in self.columns_needed_by(expr) {
+            if let Some(Deferred::Subquery { plan, .. }) = self.deferred.get(&id) {
+                plan.visit(&mut |node| moves |= node.exprs().into_iter().any(Expr::moves_sequence));
+            }
+        }
+        moves
+    }
+
+    /// Whether a call of an aggregate or a window function with these arguments may stand for an equal one.
+    pub fn may_share_call<'e>(&mut self, arguments: impl IntoIterator<Item = &'e Expr>) -> bool {
+        let is_volatile = arguments.into_iter().any(|argument| self.any_operand(argument, Expr::is_volatile));
+        self.unshared_calls += usize::from(is_volatile);
+        !is_volatile
+    }
+
+    /// Aggregates share the work of sorting or grouping by equal expressions. So each volatile value by which one sorts
+    /// or tells rows apart gets a column of its own.
+    pub fn draw_keys_apart(&mut self, arguments: &mut [Expr], order_by: &mut [SortKey], distinct: bool) {
+        for argument in arguments.iter_mut().filter(|argument| argument.is_volatile()) {
+            let keys = order_by.iter_mut().filter(|key| expr::fixed_scale(key.expr.clone()) == *argument);
+            let keys: Vec<_> = keys.collect();
+            if distinct || !keys.is_empty() {
+                *argument = self.evaluated_once(std::mem::replace(argument, Expr::TRUE));
+                keys.into_iter().for_each(|key| key.expr = argument.clone());
+            }
+        }
+        for key in order_by {
+            key.expr = self.evaluated_once(std::mem::replace(&mut key.expr, Expr::TRUE));
+        }
+    }
+
+    /// Keeps the branches of a CASE, COALESCE, AND or OR from computing their operands for rows that do not reach them.
+    pub fn guard_branches(&mut self, mut choice: Expr) -> Expr {
+        if self.deferred.is_empty() {
+            return choice;
+        }
+        let mut branches = branches_of(&mut choice);
+        let waits = |expr: &Expr| {
+            let mut has_stand_in = false;
+            expr.visit(&mut |part| has_stand_in |= part.is_stand_in());
+            has_stand_in || !self.operands_of(expr).is_empty()
+        };
+        let Some(last) = branches.iter().rposition(|branch| waits(branch.tested) || branch.result.is_some_and(waits))
+        else {
+            return choice;
+        };
+        let mut stops = Vec::new();
+        let mut guarded = BTreeSet::new();
+        for (position, Branch { tested, stops_if, result }) in branches.drain(..=last).enumerate() {
+            if position < last || result.is_some() {
+                *tested = self.evaluated_once(std::mem::replace(tested, Expr::TRUE));
+            }
+            self.guard_operands(tested, &stops, None, &mut guarded);
+            if let Some(result) = result {
+                self.guard_operands(result, &stops, Some(tested), &mut guarded);
+            }
+            stops.push(stops_if(tested.clone()));
+        }
+        drop(branches);
+        choice
+    }
+
+    /// Keeps an aggregate's argument from computing its operands for the rows that FILTER refuses.
+    pub fn guard_by_filter(&mut self, argument: &Expr, filter: &Expr) {
+        self.guard_operands(argument, &[], Some(filter), &mut self.operands_of(filter));
+    }
+
+    /// Makes the operands NULL for the rows that meet one of `stops`, or then fail `condition`. Those that are `guarded`
+    /// already belong to an earlier branch.
+    fn guard_operands(
+        &mut self,
+        expr: &Expr,
+        stops: &[Expr],
+        condition: Option<&Expr>,
+        guarded: &mut BTreeSet<ColumnId>,
+    ) {
+        for id in self.operands_of(expr) {
+            if guarded.insert(id)
+                && (!stops.is_empty() || condition.is_some())
+                && let Some(Deferred::Computed(column, value)) = self.deferred.get_mut(&id)
+            {
+                let null = Expr::null(column.ty);
+                let mut branches: Vec<_> = stops.iter().map(|stop| (stop.clone(), null.clone())).collect();
+                let mut otherwise = std::mem::replace(value, Expr::TRUE);
+                branches.extend(condition.map(|when| (when.clone(), std::mem::replace(&mut otherwise, null))));
+                *value = Expr::Case { branches, otherwise: Box::new(otherwise) };
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Keeps the calls of a statement in the order in which they were written.
+//!
+//! The session makes an interpreted call before the statement runs. So it first makes, in the same way, each call to the
+//! left of that one which changes or reads a sequence, a setting or an advisory lock.
+//!
+//! Invariant: each binding of a statement meets those calls in the same order, so a number names one.
+
+use expr::Expr;
+use model::Result;
+
+use crate::binder::Binder;
+use crate::invocation::{CallResult, EarlierEffect};
+use crate::syntax::ast;
+
+fn uses_session_state(name: &str) -> bool {
+    matches!(name, "nextval" | "setval" | "currval" | "lastval" | "set_config" | "current_setting")
+        || name.starts_with("pg_advisory_")
+        || name.starts_with("pg_try_advisory_")
+}
+
+impl Binder<'_> {
+    /// Takes a call of a built-in function that has been bound to `value`. Returns its result, if it has been made.
+    pub fn in_order_of_calls(&mut self, call: &ast::Call, value: Expr) -> Result<Expr> {
+        let can_be_made = self.calls.are_made_first
+            && self.recorder.is_none()
+            && uses_session_state(&call.name)
+            && self.calls.made_once.contains(&call.name.as_ptr())
+            && self.needs_no_row(&value);
+        if !can_be_made {
+            return Ok(value);
+        }
+        self.calls.effects += 1;
+        let number = self.calls.effects;
+        let is_its_own = |result: &mut CallResult| matches!(result, CallResult::Effect(made, _) if *made == number);
+        if let Some(CallResult::Effect(_, result)) = self.calls.results.pop_if(is_its_own) {
+            return Ok(Expr::Literal(result, value.ty()));
+        }
+        if self.calls.first_effect.is_none() && self.calls.pending.is_none() && !self.is_describing() {
+            // The statement needs the subqueries too, if no interpreted call follows.
+            let deferred = self.deferred.clone();
+            self.calls.first_effect = Some(EarlierEffect { number, query: self.query_of(vec![value.clone()])? });
+            self.deferred = deferred;
+        }
+        Ok(value)
+    }
+}
