@@ -84,13 +84,19 @@ impl Binder<'_> {
 
     /// Whether an expression, or anything that it waits for, calls `nextval` or `setval`.
     pub fn moves_sequence(&self, expr: &Expr) -> bool {
-        let mut moves = self.any_operand(expr, Expr::moves_sequence);
-        for id in self.columns_needed_by(expr) {
-            if let Some(Deferred::Subquery { plan, .. }) = self.deferred.get(&id) {
-                plan.visit(&mut |node| moves |= node.exprs().into_iter().any(Expr::moves_sequence));
+        expr.moves_sequence() || self.waits_for(expr, Expr::moves_sequence)
+    }
+
+    /// Whether any of the operands and subqueries that an expression waits for has an expression that passes a test.
+    pub fn waits_for(&self, expr: &Expr, test: fn(&Expr) -> bool) -> bool {
+        let mut passes = false;
+        for deferred in self.columns_needed_by(expr).iter().filter_map(|id| self.deferred.get(id)) {
+            passes |= deferred.exprs().into_iter().any(test);
+            if let Deferred::Subquery { plan, .. } = deferred {
+                plan.visit(&mut |node| passes |= node.exprs().into_iter().any(test));
             }
         }
-        moves
+        passes
     }
 
     /// Whether a call of an aggregate or a window function with these arguments may stand for an equal one.
@@ -113,6 +119,18 @@ impl Binder<'_> {
         }
         for key in order_by {
             key.expr = self.evaluated_once(std::mem::replace(&mut key.expr, Expr::TRUE));
+        }
+    }
+
+    /// What an output waits for is computed before the whole list. So in a list for one row, where the order shows, the
+    /// outputs to its left that move a sequence are computed beforehand too.
+    pub fn keep_order_of_calls(&mut self, plan: &Logical, outputs: &mut [(&str, Expr)]) {
+        if self.deferred.is_empty() || !plan.has_at_most_one_row() {
+            return;
+        }
+        let last = outputs.iter().rposition(|(_, output)| self.waits_for(output, Expr::is_volatile)).unwrap_or(0);
+        for (_, output) in outputs[..last].iter_mut().filter(|(_, output)| output.moves_sequence()) {
+            *output = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
         }
     }
 

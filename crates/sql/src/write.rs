@@ -513,8 +513,15 @@ impl Binder<'_> {
             values[position] = self.columns.add(&column.name, column.ty);
             computed.push((values[position], value));
         }
-        found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
+        // Each copy of a replicated table finds its own rows, so what could differ between them comes after the delete.
+        let is_replicated = table.distribution == Distribution::Replicated;
+        let (late, early): (Vec<_>, Vec<_>) = computed
+            .iter()
+            .map(|(_, value)| value)
+            .partition(|it| is_replicated && self.waits_for(it, Expr::is_volatile));
+        found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
+        let deleted = self.attach(deleted, late)?;
         self.checked_insert(deleted.extend(computed), table, values)
     }
 

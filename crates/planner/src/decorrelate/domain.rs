@@ -27,6 +27,7 @@ use super::{
 };
 use crate::rewrite::contains;
 use crate::scalar::equal_means_same;
+use crate::subquery_joins::{correlated_columns, is_subquery};
 
 struct Domain<'a> {
     outer: &'a Outer,
@@ -119,7 +120,11 @@ impl Decorrelator<'_> {
         let spellings = self.spellings(&outer.columns);
         let keys: Vec<_> = outer.columns.iter().copied().chain(spellings.iter().map(|(column, _)| *column)).collect();
         let nullable = keys.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
-        let needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
+        let mut needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
+        if right.is_volatile() && left.runs_even_if_unused() {
+            // All of the left side is stored then, so the effects of earlier subqueries come first.
+            needed = left.outputs();
+        }
         let mut kept = Vec::new();
         let source = source_of(&mut left, &needed, outer.is_exact, &mut kept);
         kept.push(self.make_copyable(source)?);
@@ -272,6 +277,12 @@ impl Decorrelator<'_> {
         let Logical::Join { kind, left, right, condition } = &mut plan else {
             unreachable!("the caller matched a join")
         };
+        // One that uses only outer values is computed once for each outer row, and not for each row that it is joined to.
+        let is_drawn_once = is_subquery(kind) && right.is_volatile() && correlated_columns(left, right).is_empty();
+        if is_drawn_once && *condition == Expr::TRUE && domain.is_read_by(right) {
+            let stored = self.store(right)?;
+            return self.push(stored.around(plan), domain);
+        }
         let is_full = *kind == JoinKind::Full;
         let mut merged = Vec::new();
         let carried = if has_subquery {

@@ -42,7 +42,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
-use volatile::{has_stand_in, is_drawn_anew};
+use volatile::{is_drawn_anew, joins_effect};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -64,9 +64,16 @@ pub fn decorrelate(
             crate::rewrite::full_to_left(kind, left, right, std::slice::from_ref(predicate), &context.rules);
         }
     });
+    root.visit_mut(&mut volatile::move_into_reader);
     let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
-    let mut decorrelator =
-        Decorrelator { columns, rules: &context.rules, speculates, null_as: HashMap::new(), copied_columns: 0 };
+    let mut decorrelator = Decorrelator {
+        columns,
+        rules: &context.rules,
+        speculates,
+        null_as: HashMap::new(),
+        copied_columns: 0,
+        is_in_step: false,
+    };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
@@ -92,7 +99,7 @@ pub fn decorrelate(
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
 /// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect() && !contains(root, &has_stand_in)
+    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect() && !contains(root, &joins_effect)
 }
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
@@ -113,6 +120,8 @@ struct Decorrelator<'a> {
     /// The marks whose only reader cannot tell NULL from this value.
     null_as: HashMap<ColumnId, bool>,
     copied_columns: usize,
+    /// Whether the node is in the step of a recursion.
+    is_in_step: bool,
 }
 
 /// What a join's right side takes from its left side.
@@ -145,6 +154,13 @@ impl Outer {
 impl Decorrelator<'_> {
     /// Removes the dependent joins from a plan that uses no column from outside itself.
     fn rewrite(&mut self, plan: &mut Logical) -> Result<()> {
+        if let Logical::Recursive { seed: (seed, _), step: (step, _), .. } = plan {
+            self.rewrite(seed)?;
+            let was_in_step = std::mem::replace(&mut self.is_in_step, true);
+            self.rewrite(step)?;
+            self.is_in_step = was_in_step;
+            return Ok(());
+        }
         let Logical::Join { kind, left, right, condition } = plan else {
             return plan.inputs_mut().into_iter().try_for_each(|input| self.rewrite(input));
         };
@@ -181,6 +197,11 @@ impl Decorrelator<'_> {
         let is_correlated = !outer.columns.is_empty();
         let must_not_speculate = outer.guard != Expr::TRUE || !self.speculates && (has_subquery || is_correlated);
         outer.is_exact = must_not_speculate && can_fail(&right);
+        if self.is_in_step && has_subquery && !is_correlated && right.is_volatile() {
+            // A gate would have it computed in each round. A fenced plan is computed before the first.
+            outer.is_exact = false;
+            right = right.fenced();
+        }
         if outer.is_exact {
             return self.join_by_domain(left, kind, right, condition, &outer);
         }

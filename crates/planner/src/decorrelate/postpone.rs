@@ -104,9 +104,8 @@ impl Partial {
 
     /// The columns of the pending subqueries that might give another result if they were computed again.
     fn varying_columns(&self) -> ColumnSet {
-        let varies = |pending: &&Pending| {
-            matches!(&pending.computation, Computation::Subquery(_, plan) if !is_repeatable(plan))
-        };
+        let varies =
+            |pending: &&Pending| matches!(&pending.computation, Computation::Subquery(_, plan) if !is_repeatable(plan));
         self.pending.iter().filter(varies).flat_map(|pending| pending.makes.iter().copied()).collect()
     }
 

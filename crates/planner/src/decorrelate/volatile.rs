@@ -6,11 +6,13 @@
 //! Invariant: a volatile subquery is never lifted, since that computes it for each inner row instead.
 
 use expr::{Column, Expr};
+use itertools::Itertools;
 use model::Type;
-use plan::logical::Logical;
+use plan::logical::{CteId, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
 use super::Decorrelator;
+use crate::rewrite::{contains, writes};
 use crate::subquery_joins::is_subquery;
 
 impl Decorrelator<'_> {
@@ -27,18 +29,38 @@ impl Decorrelator<'_> {
 /// Whether a part of a subquery draws new values for each outer row, even if it uses none of that row's columns.
 /// PostgreSQL keeps the rows of a sort, a WITH query or an inner subquery until an outer value that they use changes.
 pub(super) fn is_drawn_anew(plan: &Logical) -> bool {
-    plan.exprs().into_iter().any(Expr::is_volatile) && !matches!(plan, Logical::Sort { .. })
-        || match plan {
-            Logical::Sort { .. } => false,
-            Logical::With { body, .. } => is_drawn_anew(body),
-            Logical::Join { kind, left, .. } if is_subquery(kind) => is_drawn_anew(left),
-            _ => plan.inputs().into_iter().any(is_drawn_anew),
-        }
+    match plan {
+        Logical::Sort { .. } => false,
+        _ if plan.exprs().into_iter().any(Expr::is_volatile) => true,
+        Logical::With { body, .. } => is_drawn_anew(body),
+        Logical::Join { kind, left, .. } if is_subquery(kind) => is_drawn_anew(left),
+        _ => plan.inputs().into_iter().any(is_drawn_anew),
+    }
 }
 
-/// Whether an expression reads a subquery that has an effect.
-pub(super) fn has_stand_in(node: &Logical) -> bool {
-    let mut found = false;
-    node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| found |= part.is_stand_in()));
-    found
+pub(super) fn joins_effect(node: &Logical) -> bool {
+    matches!(node, Logical::Join { kind, right, .. } if is_subquery(kind) && right.runs_even_if_unused())
+}
+
+/// Moves a WITH query that has an effect into the one subquery that reads it, so that it runs only if that does.
+pub(super) fn move_into_reader(node: &mut Logical) {
+    let Logical::With { cte, definition, body } = node else { return };
+    if !definition.runs_even_if_unused() || writes(definition) || !definition.free_columns().is_empty() {
+        return;
+    }
+    if let Some(subquery) = only_reader(body, *cte) {
+        *subquery = subquery.take().after(*cte, definition.take());
+        *node = body.take();
+    }
+}
+
+/// The uncorrelated subquery that has all of a CTE's scans.
+fn only_reader(node: &mut Logical, cte: CteId) -> Option<&mut Logical> {
+    let is_scan = |node: &Logical| matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte);
+    let has_subquery = matches!(node, Logical::Join { kind, .. } if is_subquery(kind));
+    let readers = node.inputs_mut().into_iter().enumerate().filter(|(_, input)| contains(input, &is_scan));
+    match readers.exactly_one().ok()? {
+        (1, subquery) if has_subquery => subquery.free_columns().is_empty().then_some(subquery),
+        (_, input) => only_reader(input, cte),
+    }
 }

@@ -17,13 +17,13 @@ use crate::scalar::{ColumnSet, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: false, read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
 pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: true, read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -33,11 +33,17 @@ fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
 struct Pruner<'a> {
     rules: &'a Rules,
     has_subqueries: bool,
+    /// The outer columns of the volatile subqueries around the node. Without them those would be computed only once.
+    outer: ColumnSet,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
 }
 
 impl Pruner<'_> {
+    fn is_kept_unused(&self, expr: &Expr) -> bool {
+        expr.runs_even_if_unused() || !self.outer.is_empty() && !expr.columns().is_disjoint(&self.outer)
+    }
+
     /// `wanted` may also hold columns that the node does not have.
     fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
         match node {
@@ -48,14 +54,14 @@ impl Pruner<'_> {
                 self.read.entry(*cte).or_default().extend(columns.iter().map(|(_, shared)| *shared));
             }
             Logical::Values { columns, rows } => {
-                let is_needed = |i: usize| rows.iter().any(|row| row[i].runs_even_if_unused());
+                let is_needed = |i: usize| rows.iter().any(|row| self.is_kept_unused(&row[i]));
                 let kept: Vec<bool> =
                     (0..columns.len()).map(|i| wanted.contains(&columns[i].id) || is_needed(i)).collect();
                 rows.iter_mut().for_each(|row| retain_positions(row, &kept));
                 return retain_positions(columns, &kept);
             }
             Logical::Project { exprs, .. } => {
-                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.runs_even_if_unused());
+                exprs.retain(|(column, expr)| wanted.contains(&column.id) || self.is_kept_unused(expr));
                 wanted.clear();
             }
             Logical::Aggregate { keys, aggregates, .. } => {
@@ -64,6 +70,9 @@ impl Pruner<'_> {
             }
             Logical::Window { input, window } => {
                 wanted.extend(ids(&window.unconditional_results()));
+                if any_runs_unused(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr))) {
+                    wanted.extend(window.calls.first().map(|(column, _)| column.id));
+                }
                 window.calls.retain(|(column, _)| wanted.contains(&column.id));
                 if window.calls.is_empty() {
                     *node = input.take();
@@ -92,7 +101,12 @@ impl Pruner<'_> {
                 if let JoinKind::Mark { test, .. } = kind {
                     wanted.extend(test.columns());
                 }
+                let outer = self.outer.clone();
+                if self.has_subqueries && right.is_volatile() {
+                    self.outer.extend(ids(&right.free_columns()));
+                }
                 self.prune(right, wanted.clone());
+                self.outer = outer;
                 wanted.extend(ids(&right.free_columns()));
                 return self.prune(left, wanted);
             }
@@ -107,8 +121,10 @@ impl Pruner<'_> {
             }
             Logical::With { cte, definition, body } => {
                 self.prune(body, wanted);
+                // The joins that read a stored subquery may be dropped, but not its effects.
+                let must_run = writes(definition) || !self.has_subqueries && definition.runs_even_if_unused();
                 match self.read.remove(cte) {
-                    None if !writes(definition) => *node = body.take(),
+                    None if !must_run => *node = body.take(),
                     read => self.prune(definition, read.unwrap_or_default()),
                 }
                 return;

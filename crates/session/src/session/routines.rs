@@ -140,7 +140,7 @@ impl Session {
         self.guard.check()?;
         if let Some(mut effect) = earlier_effect {
             self.make_advisory_calls(&mut effect.query.root, view).await?;
-            let result = self.arguments(effect.query, view).await?.remove(0);
+            let result = self.only_row(effect.query, view).await?.remove(0);
             self.adopt_assignments().await?;
             return Ok((CallResult::Effect(effect.number, result), None));
         }
@@ -209,6 +209,10 @@ impl Session {
         if let Some(values) = memory::refusable(|| plpgsql::constant_row(&query, &context, true))? {
             return Ok(values);
         }
+        self.only_row(query, view).await
+    }
+
+    async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let fields = dispatch::fields(&query);
         let mut rows = self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields);
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))

@@ -116,7 +116,8 @@ impl Binder<'_> {
         plan: Logical,
         exprs: impl IntoIterator<Item = (&'n str, Expr)>,
     ) -> Result<(Logical, Vec<Column>)> {
-        let exprs: Vec<_> = exprs.into_iter().collect();
+        let mut exprs: Vec<_> = exprs.into_iter().collect();
+        self.keep_order_of_calls(&plan, &mut exprs);
         // A mark is renamed, so that the planner can take a filter right above its join for its only use.
         let is_mark = |column: &Column| self.deferred.get(&column.id).is_some_and(Deferred::is_mark);
         let marks: Vec<_> = exprs.iter().filter_map(|(_, expr)| expr.as_column()).filter(is_mark).collect();

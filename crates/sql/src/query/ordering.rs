@@ -206,7 +206,8 @@ impl Binder<'_> {
         let (plan, columns) =
             self.project(rows.plan, typed.iter().map(|(name, output)| (name.as_str(), output.clone())))?;
         typed.into_iter().zip(columns).for_each(|((_, output), column)| *output = column.into());
-        let plan = if skipped > 0 { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
+        let plan =
+            if skipped > 0 { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
         Ok(Rows { plan, outputs: rows.outputs })
     }
 

@@ -299,9 +299,18 @@ WITH q AS (SELECT add_one()) SELECT 1 FROM q;
 -- expect: 0A000
 INSERT INTO bounded SELECT i FROM add_one(), generate_series(1, 2) i;
 -- expect: 0A000
+SELECT count(*) FROM (SELECT (SELECT add_one())) q;
+-- expect: 0A000
+SELECT count(*) FROM (SELECT (SELECT add_one()) + 1) q;
+-- expect: 0A000
+SELECT EXISTS (SELECT FROM (SELECT add_one()) q);
+-- expect: 0A000
 SELECT count(*) FROM (SELECT max(add_one()) FROM generate_series(1, 2)) q;
 -- One that PostgreSQL never makes writes nothing.
 DO $$ BEGIN PERFORM add_one() WHERE false; END $$;
+SELECT CASE WHEN false THEN (SELECT add_one()) END;
+SELECT EXISTS (SELECT (SELECT add_one()));
+SELECT count(*) FROM (SELECT (SELECT add_one()) FROM generate_series(1, 0)) q;
 -- A subquery among the rows of a VALUES changes nothing about what a function must see.
 CREATE FUNCTION next_ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT coalesce(max(id), 0) + 1 FROM numbered';
 CREATE FUNCTION following_id() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(id) + 1 FROM numbered); END $$;

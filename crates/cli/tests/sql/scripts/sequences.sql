@@ -164,11 +164,16 @@ SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) FROM generate_series
 SELECT nextval('unused_numbers');
 SELECT count(*) FROM (SELECT max(nextval('unused_numbers')) OVER () FROM generate_series(1, 3)) q;
 SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT (SELECT nextval('unused_numbers'))) q;
+SELECT nextval('unused_numbers');
+SELECT count(*) FROM (SELECT (SELECT nextval('unused_numbers')) + 1) q;
+SELECT nextval('unused_numbers');
 -- expect: 0A000
 SELECT EXISTS (SELECT setval('unused_numbers', 1) FROM generate_series(1, 3));
 -- What is in a branch that is not taken, or only beside such a call, still does not run.
 SELECT CASE WHEN false THEN (SELECT setval('unused_numbers', 1)) END;
 SELECT coalesce(5, (SELECT nextval('unused_numbers')));
+SELECT count(*) FROM (SELECT (SELECT nextval('unused_numbers')) FROM generate_series(1, 0)) q;
 SELECT count(*) FROM (SELECT CASE WHEN n < 0 THEN (SELECT setval('unused_numbers', 1)) END FROM generate_series(1, 3) n) q;
 SELECT m FROM (SELECT max(nextval('unused_numbers')) m, sum(1 / n) z FROM generate_series(0, 2) n) q;
 SELECT m FROM (SELECT max(nextval('unused_numbers')) OVER () m, sum(1 / n) OVER () z FROM generate_series(0, 2) n) q;
