@@ -144,7 +144,7 @@ to keep a row from the subquery, so the row did reach it. The generator's guard 
 
 - A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that
   stops at its first match and returns it.
-- A subquery that PostgreSQL stops reading early can fail here on a later row. So can one whose guard is volatile, or has over 2,000 nodes.
+- A subquery that PostgreSQL stops reading early can fail here on a later row. So can one without effects whose guard is volatile, or one whose guard has over 2,000 nodes.
 - A join whose *probe* side is empty still computes its build side, if that probe side is large or costly, or the join is a subquery's mark or single join.
 - NOT IN on several columns compares each row that has a NULL field with all rows of the other side.
 

@@ -154,7 +154,10 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
 
 fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
     let unsupported = || SqlError::unsupported("calling set_config and current_setting for the rows of a relation");
-    let mut node = root;
+    let mut node = match root {
+        Logical::Limit { input, offset: 0, limit: None } => &mut **input,
+        unfenced => unfenced,
+    };
     while let Logical::Project { input, exprs } = node {
         while merge_projection(exprs, input) {}
         // Whatever is left beneath is computed first, though it may have been written later.

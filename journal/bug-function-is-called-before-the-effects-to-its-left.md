@@ -1,0 +1,13 @@
+# A function was called before the effects to its left
+
+**How it showed:** It saw an old `currval` or setting, and ran before its advisory lock was granted.
+
+**Cause:** The session makes interpreted calls before the statement runs.
+
+**Fix:** It first makes the calls to their left that use a sequence, a setting or an advisory lock (`routine/earlier_effects.rs`).
+
+**Test:** `counted_calls.sql`, which demands answers where the reproduction would accept a refusal.
+
+**Cost:** One more small query and binding for each such call.
+
+**Left:** a column's default is still computed after the statement's interpreted calls.
