@@ -23,6 +23,7 @@ mod copy;
 mod deferred;
 mod define;
 mod earlier_writes;
+mod effects;
 mod environment;
 mod external;
 mod foreign_keys;

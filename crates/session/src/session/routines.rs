@@ -183,12 +183,18 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
         check_owner(&callee, view)?;
+        if let Some(mut effect) = earlier_effect {
+            self.make_advisory_calls(&mut effect.query.root, view).await?;
+            let result = self.only_row(effect.query, view).await?.remove(0);
+            self.adopt_assignments().await?;
+            return Ok((CallResult::Effect(effect.number, result), None));
+        }
         // A call that may not be needed could recur for ever.
         if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
             return Ok((CallResult::Varies, None));
@@ -256,6 +262,10 @@ impl Session {
         if let Some(values) = memory::refusable(|| plpgsql::constant_row(&query, &context, true))? {
             return Ok(values);
         }
+        self.only_row(query, view).await
+    }
+
+    async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let fields = dispatch::fields(&query);
         let mut rows = self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields);
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))

@@ -85,7 +85,8 @@ impl Binder<'_> {
             }
             _ => {
                 let args = self.arguments(name, &call.args)?;
-                self.scalar_function(name, args)
+                let value = self.scalar_function(name, args)?;
+                self.in_order_of_calls(call, value)
             }
         }
     }
