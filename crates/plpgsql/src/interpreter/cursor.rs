@@ -34,7 +34,13 @@ impl Cursor {
         let rows = reply.rows.ok_or_else(no_rows)?;
         let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
         let declared = rows.fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
-        Ok(Self { columns, declared, count: reply.count, is_of_write: reply.is_of_write, source: Source::Rows(Box::new(rows)) })
+        Ok(Self {
+            columns,
+            declared,
+            count: reply.count,
+            is_of_write: reply.is_of_write,
+            source: Source::Rows(Box::new(rows)),
+        })
     }
 
     pub async fn next(&mut self) -> Result<Option<Row>> {

@@ -146,9 +146,12 @@ impl Interpreter<'_> {
                 fields.map(|(value, ty)| (String::new(), value, ty, DeclaredType::plain(ty))).collect()
             }
             None => match (self.value(value).await?, self.callee.routine.returns) {
-                ((Value::Null, _), _) => {
-                    self.callee.columns.iter().map(|(_, ty)| (String::new(), Value::Null, *ty)).collect()
-                }
+                ((Value::Null, _), _) => self
+                    .callee
+                    .columns
+                    .iter()
+                    .map(|(_, ty)| (String::new(), Value::Null, *ty, DeclaredType::plain(*ty)))
+                    .collect(),
                 (_, Returns::Row(_)) => return Err(SqlError::unsupported("returning a row that is not in a variable")),
                 ((value, ty), _) => vec![(String::new(), value, ty, DeclaredType::plain(ty))],
             },
