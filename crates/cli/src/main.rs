@@ -9,6 +9,7 @@ mod format;
 mod host;
 mod layout_file;
 mod leader;
+mod log_writer;
 mod maintenance;
 mod secrets;
 mod server;
@@ -85,7 +86,7 @@ enum Command {
     },
     /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
     Demo(demo::Options),
-    /// Let the other coordinators restart without the one on a host that is gone for good
+    /// Let the cluster restart without a host that is gone for good
     DeclareLost {
         /// The folder given to `up`, or to `host` on any machine that is left
         #[arg(long)]
@@ -115,7 +116,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run(Arguments::parse().command) else { return ExitCode::SUCCESS };
+    let outcome = run(Arguments::parse().command);
+    log_writer::finish();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     match error.downcast_ref::<SqlError>() {
         Some(cause) => {
             let context: String = error.chain().rev().skip(1).rev().map(|context| format!("{context}: ")).collect();

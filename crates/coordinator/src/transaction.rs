@@ -25,7 +25,6 @@ use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::raft::check_size;
 use crate::routes::{RECHECK_INTERVAL, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
@@ -60,7 +59,9 @@ impl Leader {
             leader: self.clone(),
             id: TxnId { term: self.term(), sequence },
             is_in_doubt: false,
+            may_have_sorted: false,
             has_started: false.into(),
+            last_release: Mutex::default(),
         }
     }
 
@@ -109,8 +110,12 @@ pub struct Transaction {
     id: TxnId,
     /// Whether its record has been proposed, and neither applied nor rejected.
     is_in_doubt: bool,
+    /// Whether it is a compaction of a table with a declared order.
+    pub(crate) may_have_sorted: bool,
     /// Whether it has been let past [`Transaction::wait_out_drain`].
     has_started: AtomicBool,
+    /// The number of the latest call of [`Transaction::release_locks_since`].
+    last_release: Mutex<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -150,6 +155,16 @@ impl Transaction {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
     }
 
+    /// Returns whether the lock was free.
+    pub fn try_lock(&self, object: Lockable, mode: LockMode) -> bool {
+        self.leader.locks.try_acquire(self.id, object, mode)
+    }
+
+    /// Keeps the advisory locks of its session from being given to another until this transaction has ended.
+    pub fn share_partners_locks(&self) {
+        self.leader.locks.share_partners_locks(self.id);
+    }
+
     /// Lets the search for deadlocks know that `other` is of the same session.
     pub fn pair_with(&self, other: TxnId) {
         self.leader.locks.pair(self.id, other);
@@ -160,22 +175,33 @@ impl Transaction {
     }
 
     /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
-    /// was written since then.
-    pub fn release_locks_since(&self, kept: &HeldLocks) {
-        self.leader.locks.release_since(self.id, kept);
+    /// was written since then. Calls are numbered from one, so that one which comes again frees no later lock. Zero is
+    /// from an older build, which never repeats one.
+    pub fn release_locks_since(&self, kept: &HeldLocks, number: u64) {
+        let mut last = self.last_release.lock();
+        if number == 0 || number > *last {
+            *last = number;
+            self.leader.locks.release_since(self.id, kept);
+        }
     }
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     /// Dropping the future does not stop the commit.
-    pub async fn commit(mut self, changes: Changes) -> Result<CommitNumber> {
-        check_size(self.leader.applied().state.catalog(), &changes.catalog)?;
+    pub async fn commit(mut self, mut changes: Changes) -> Result<CommitNumber> {
+        changes.storages.sort_unstable();
+        changes.storages.dedup();
+        let room = self.leader.room.reserve(&self.leader.log.applied, &changes.catalog, changes.storages.len())?;
         let id = self.id;
         let (answer, outcome) = oneshot::channel();
         let leader = self.leader.clone();
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
+            drop(room);
+            if let (true, Ok(commit)) = (self.may_have_sorted, &outcome) {
+                changes.writes.keys().for_each(|segment| leader.heartbeats.gate.lock().note_sort(*segment, *commit));
+            }
             leader.written_storages.lock().extend(&changes.storages);
             self.locks().modifiable().for_each(|table| _ = leader.modified_tables.send(table));
             // The client's next statement must find the locks free.

@@ -1,16 +1,21 @@
 //! What one statement sees, and how it says so to a segment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange};
-use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
+use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
+use model::{
+    CommitNumber, ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
+
+/// Beyond so many storages, repeats included, a transaction's lists of them are merged where they overlap.
+const MOST_LISTED_STORAGES: usize = 1 << 15;
 
 /// A transaction's uncommitted work: what a COMMIT would apply now.
 #[derive(Clone, Default)]
@@ -35,6 +40,24 @@ pub struct UnconfirmedKeys {
 }
 
 impl Work {
+    /// Notes that a statement changed so many rows in these storages. The counts only steer plans.
+    pub fn note_changed_rows(&mut self, mut storages: Storages, mut rows: u64) {
+        let listed = || self.changed_rows.keys().map(Vec::len).sum::<usize>();
+        if storages.len() > 1 && !self.changed_rows.contains_key(&storages) && listed() > MOST_LISTED_STORAGES {
+            let mut merged = BTreeSet::from_iter(storages);
+            self.changed_rows.retain(|earlier, earlier_rows| {
+                let overlaps = earlier.iter().any(|storage| merged.contains(storage));
+                if overlaps {
+                    merged.extend(earlier);
+                    rows += *earlier_rows;
+                }
+                !overlaps
+            });
+            storages = merged.into_iter().collect();
+        }
+        *self.changed_rows.entry(storages).or_default() += rows;
+    }
+
     /// Roughly the memory that a clone takes.
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.catalog) + size_of_val(&*self.memory)
@@ -48,7 +71,11 @@ pub struct ReadView {
     pub snapshot: Snapshot,
     /// Whether the snapshot was taken for this statement.
     pub is_fresh: bool,
+    /// A later snapshot, whose commits the segments must have applied if the statement asks what has changed since its own.
+    pub later: Option<Snapshot>,
     pub catalog: Catalog,
+    /// Set if `catalog` has the rights of a later commit than its definitions.
+    pub drift: Option<Arc<Drift>>,
     pub work: Arc<Work>,
     /// `None` until the transaction takes a lock or writes.
     pub txn: Option<TxnId>,
@@ -59,6 +86,12 @@ pub struct ReadView {
 }
 
 impl ReadView {
+    /// Whether a role may be shown a table's values, in statistics or in a message.
+    pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
+        self.catalog.privileges(role, table).contains(Privileges::SELECT)
+            && self.drift.as_ref().is_none_or(|drift| drift.check_right(role, table, Privileges::SELECT).is_ok())
+    }
+
     /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
     pub fn next_statement(&self) -> StatementNumber {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
@@ -73,6 +106,10 @@ impl ReadView {
     pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
         let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
         let own = self.txn.map(|txn| OwnWrites { txn, current, earlier, is_mirrored: self.is_mirrored });
-        self.snapshot.stamp(segment, route, own)
+        let mut stamp = self.snapshot.stamp(segment, route, own);
+        if let Some(later) = &self.later {
+            stamp.last_commit = later.stamp(segment, route, None).last_commit;
+        }
+        stamp
     }
 }

@@ -192,6 +192,15 @@ pub struct CopyIn {
     pub options: CopyOptions,
     pub origin: CopyOrigin,
     pub rejects: Option<RejectPolicy>,
+    /// Set if each row's partition can be found as it is read. The insert finds it too, but no longer knows its line.
+    pub partitions: Option<Box<LoadedPartitions>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoadedPartitions {
+    pub partitioning: model::catalog::Partitioning,
+    /// The positions of the key's columns among those that are read.
+    pub key: Vec<usize>,
 }
 
 /// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.
@@ -292,7 +301,8 @@ impl Logical {
 
     /// Whether it calls a function that has an effect, and so must not be run twice.
     pub fn has_effect(&self) -> bool {
-        self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
+        self.exprs().into_iter().any(|expr| expr.has_effect() || expr.sets_sequence())
+            || self.inputs().into_iter().any(Logical::has_effect)
     }
 
     /// Whether it has parts that PostgreSQL starts one after another, so that a write may store the rows of one

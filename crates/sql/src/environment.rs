@@ -1,12 +1,20 @@
 //! What binding needs from the session.
 
-use model::catalog::Catalog;
+use model::catalog::{Catalog, Drift};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
 pub trait Environment {
     /// At the statement's snapshot, with the transaction's own changes.
     fn catalog(&self) -> &Catalog;
+    /// Set if the catalog has the rights of a later commit than its definitions.
+    fn drift(&self) -> Option<&Drift> {
+        None
+    }
+    /// Whether the statement is part of an operation that may leave nothing behind in the session, such as REFRESH.
+    fn is_restricted(&self) -> bool {
+        false
+    }
     fn context(&self) -> &expr::Context;
     /// The role whose rights the statement has: `current_user`.
     fn current_role(&self) -> RoleId;
@@ -28,8 +36,16 @@ pub trait Environment {
     fn new_table_partitions(&self) -> u32 {
         1
     }
+    /// Whether the transaction is READ ONLY.
+    fn is_read_only(&self) -> bool {
+        false
+    }
     /// Whether it interprets the calls that [`crate::Bound::call`] asks for.
     fn runs_calls(&self) -> bool {
+        false
+    }
+    /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.
+    fn has_fixed_snapshot(&self) -> bool {
         false
     }
     /// The setting `check_function_bodies`.

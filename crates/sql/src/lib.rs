@@ -22,16 +22,22 @@ mod command;
 mod copy;
 mod deferred;
 mod define;
+mod earlier_writes;
+mod effects;
 mod environment;
 mod external;
+mod foreign_keys;
 mod in_memory;
 mod invocation;
 mod keywords;
 mod letter_case;
 mod merge;
+mod modifiers;
 mod on_conflict;
+mod orphans;
 mod partition_command;
 mod partitions;
+mod prepared_literals;
 mod query;
 mod recorder;
 mod refusal;
@@ -48,6 +54,7 @@ mod statement;
 mod stored;
 mod syntax;
 mod type_name;
+mod validation;
 mod variables;
 mod write;
 
@@ -58,11 +65,13 @@ pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use letter_case::Letters;
-pub use routine::{DeclaredType, callee_of, column_types};
+pub use orphans::Orphans;
+pub use routine::{callee_of, column_types};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Write, WriteVerb,
+    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
+    WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, NameConflict, Variable, Variables};
+pub use variables::{Content, DeclaredType, NameConflict, Variable, Variables};

@@ -1,7 +1,14 @@
 //! The parameters and variables that the statements of a routine may name.
 
 use expr::Expr;
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
+
+/// The type of a variable.
+#[derive(Clone, Copy)]
+pub struct DeclaredType {
+    pub ty: Type,
+    pub second_digits: Option<u8>,
+}
 
 use crate::Letters;
 
@@ -22,6 +29,8 @@ pub struct Variable {
     /// The name of its routine or the label of its block, which may qualify it.
     pub label: Option<String>,
     pub content: Content,
+    /// What an assignment converts to: one for a scalar, and one for each field that a record has.
+    pub types: Vec<DeclaredType>,
 }
 
 #[derive(Clone)]

@@ -52,7 +52,8 @@ pub(crate) enum Found {
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
     pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
-        Ok(match Self::read(path, for_store.identity(), for_store.pages())? {
+        let note_read = |bytes| for_store.note_manifest_read(bytes);
+        Ok(match Self::read(path, for_store.identity(), for_store.pages(), &note_read)? {
             Found::Nothing => None,
             Found::Sound(recovered, _) => Some(recovered),
             Found::Damaged { prefix, .. } => prefix,
@@ -64,10 +65,15 @@ impl Recovered {
     }
 
     /// Fails if the log cannot be read, or is intact but not what this build and this copy would have written.
-    pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Found> {
+    pub(crate) fn read(
+        path: &Path,
+        identity: Identity,
+        pages: &Arc<PageFile>,
+        note_read: &dyn Fn(u64),
+    ) -> Result<Found> {
         let failed = |error| unreadable(path, error);
         let Some(mut reader) = open(path)? else { return Ok(Found::Nothing) };
-        match reader.next_record().map_err(failed)? {
+        match reader.next_record(pages).map_err(failed)? {
             Some(Record::Header { version, identity: found }) => check_header(path, version, found, identity)?,
             Some(_) => return Err(unreadable(path, "it does not begin with a header")),
             None => return Ok(Found::Damaged { prefix: None, sound_bytes: 0 }),
@@ -76,7 +82,7 @@ impl Recovered {
         let mut checkpoint_bytes = None;
         let mut last_horizon = CommitNumber(0);
         let mut settled_at = 0;
-        while let Some(record) = reader.next_record().map_err(failed)? {
+        while let Some(record) = reader.next_record(pages).map_err(failed)? {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
                 Record::Entry(storage, entry) => recovered.manifest.restore(storage, entry),
@@ -85,7 +91,11 @@ impl Recovered {
                     (recovered.manifest.applied, recovered.manifest.horizon) = (applied, horizon);
                     checkpoint_bytes = Some(reader.end.offset);
                 }
-                Record::Prepared(writes) => drop(recovered.prepared.insert(writes.txn, writes)),
+                Record::Prepared(writes) => {
+                    // It may never commit, and so never be settled.
+                    writes.place(pages);
+                    recovered.prepared.insert(writes.txn, writes);
+                }
                 Record::Committed { commit, txn, horizon } => {
                     last_horizon = horizon;
                     if commit <= recovered.applied() || !recovered.commit(commit, txn) {
@@ -101,6 +111,7 @@ impl Recovered {
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
                 recovered.settle(last_horizon, pages)?;
+                note_read(reader.end.offset - settled_at);
                 settled_at = reader.end.offset;
             }
         }
@@ -145,7 +156,8 @@ pub fn watermark_in(folder: &Path, identity: Identity) -> Result<Option<Watermar
     let Some(mut reader) = open(&path)? else { return Ok(None) };
     let mut applied = CommitNumber(0);
     let mut newest = None;
-    while let Some(record) = reader.next_record().map_err(|error| unreadable(&path, error))? {
+    let pages = PageFile::new(folder.to_owned(), 0);
+    while let Some(record) = reader.next_record(&pages).map_err(|error| unreadable(&path, error))? {
         match record {
             Record::Header { version, identity: found } => check_header(&path, version, found, identity)?,
             Record::CheckpointEnd { applied: commit, last_txn, .. } => (applied, newest) = (commit, last_txn),

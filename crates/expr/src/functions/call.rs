@@ -6,13 +6,14 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
 use memory::CacheRoom;
-use model::{Interval, Layout, Numeric, Result, Rule, Type};
+use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
 use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
+use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
@@ -22,6 +23,8 @@ pub struct Call {
     pub argument_types: Vec<Type>,
     pub ty: Type,
     pub clock: Clock,
+    /// Whether the far places of its result cannot be seen, as under `round(x, 2)`, so that it may lose them.
+    pub may_underflow: bool,
     is_literal: Vec<bool>,
     compiled: OnceLock<Cache>,
 }
@@ -60,7 +63,17 @@ impl Call {
     pub fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
         let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
         let argument_types = args.iter().map(Expr::ty).collect();
-        Self { overload, argument_types, ty, clock: clock.clone(), is_literal, compiled: OnceLock::new() }
+        let clock = clock.clone();
+        Self { overload, argument_types, ty, clock, may_underflow: false, is_literal, compiled: OnceLock::new() }
+    }
+
+    /// Fails if the result has lost its digits for being so small, and that could be seen.
+    #[inline]
+    pub fn check_underflow(&self, result: Numeric, is_exact: impl FnOnce() -> bool) -> Result<Numeric> {
+        if underflow::is_tiny(result) && !self.may_underflow && !is_exact() {
+            return Err(underflow::error());
+        }
+        Ok(result)
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
@@ -105,12 +118,21 @@ impl Call {
             }
             let row = Row { call: self, args: &views, row };
             match overload.definition {
-                Definition::Returns(compute) => results.push(&compute(row)?)?,
+                Definition::Returns(compute) => {
+                    results.push(&compute(row)?).map_err(|error| self.explain_misfit(error))?
+                }
                 Definition::Writes(write) => results.write(|out| write(row, out))?,
                 Definition::Batch(_) => unreachable!("it was dealt with above"),
             }
         }
         Ok(Datum::new(results.finish(), scalar))
+    }
+
+    /// A result that does not fit its `Decimal` has too many digits for us alone, unless a cast asked for that type.
+    #[cold]
+    fn explain_misfit(&self, error: SqlError) -> SqlError {
+        let is_cast = self.overload.names.is_empty();
+        if matches!(self.ty, Type::Decimal { .. }) && !is_cast { error.hint(LIMIT_HINT) } else { error }
     }
 
     pub fn views(&self, args: &[Datum]) -> Vec<View> {

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use dispatch::{Delivery, Field, Fields, ReadView, Rows};
-use model::{Result, RuleSet, SqlError, Type};
+use model::{Result, Rule, RuleSet, SqlError, Type};
+use plan::logical::{Logical, Query};
 use planner::{NodeActuals, Planned};
 use serde_json::json;
 use sql::{ExplainStyle, Statement, Write};
@@ -14,11 +15,40 @@ type Actuals = std::collections::HashMap<plan::physical::NodeId, NodeActuals>;
 
 pub(super) fn fields(style: ExplainStyle) -> Fields {
     let ty = if style.is_json { Type::Json } else { Type::Text };
-    [Field { name: "QUERY PLAN".to_owned(), ty, origin: None, row_type: None }].into()
+    [Field { name: "QUERY PLAN".to_owned(), ty, origin: None, row_type: None, modifier: None }].into()
 }
 
 impl Session {
     pub(super) async fn explain(
+        &mut self,
+        statement: Statement,
+        analyze: bool,
+        style: ExplainStyle,
+        view: ReadView,
+    ) -> Result<Outcome> {
+        // This rule makes a filter of a column's commonest values, which a view may be there to hide.
+        let mut disabled = self.settings.disabled_rules();
+        if statement.query().is_some_and(|query| !self.may_read_every_table(query, &view)) {
+            disabled.insert(Rule::CommonKeyWindowSplit);
+        }
+        let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
+        let overridden = self.settings_to_change().override_with(&[setting], None);
+        let outcome = self.plan_or_run(statement, analyze, style, view).await;
+        self.settings.restore(overridden);
+        outcome
+    }
+
+    fn may_read_every_table(&self, query: &Query, view: &ReadView) -> bool {
+        let mut may_read = true;
+        query.root.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                may_read &= view.may_read(self.current_role(), scan.table.id);
+            }
+        });
+        may_read
+    }
+
+    async fn plan_or_run(
         &mut self,
         statement: Statement,
         analyze: bool,

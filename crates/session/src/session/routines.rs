@@ -40,14 +40,24 @@ pub(super) struct Routines {
 pub(super) struct Scope {
     /// The routines that are running, outermost first.
     stack: Vec<ObjectId>,
-    /// Set if it must see what its caller sees, and write nothing.
+    /// Set if it is not volatile, and so must see what its caller sees. Otherwise each statement has a view of its own.
     pub callers_view: Option<ReadView>,
+    /// Set if it may write nothing.
+    only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     stands_for_many: bool,
     /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
     half_written: Vec<ObjectId>,
     may_end_transaction: bool,
     pub has_owners_rights: bool,
+    /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
+    pub is_restricted: bool,
+}
+
+impl Scope {
+    pub fn restricted(&self) -> Scope {
+        Scope { may_end_transaction: false, has_owners_rights: true, is_restricted: true, ..self.clone() }
+    }
 }
 
 impl Routines {
@@ -60,10 +70,35 @@ impl Routines {
         !self.scope.stack.is_empty()
     }
 
+    pub fn running(&self) -> &[ObjectId] {
+        &self.scope.stack
+    }
+
     /// Fails if the routine that is running may not run this statement.
     pub fn check_allows(&self, statement: &Statement) -> Result<()> {
-        let Scope { callers_view, stands_for_many, half_written, .. } = &self.scope;
-        if callers_view.is_some() && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
+        let Scope { only_reads, stands_for_many, half_written, is_restricted, .. } = &self.scope;
+        match statement {
+            Statement::Begin { .. }
+            | Statement::Commit
+            | Statement::Rollback
+            | Statement::Savepoint(_)
+            | Statement::Release(_)
+            | Statement::RollbackTo(_)
+                if self.is_running() =>
+            {
+                return Err(controls_transaction());
+            }
+            Statement::Prepare { .. }
+            | Statement::Deallocate(_)
+            | Statement::Declare { hold: true, .. }
+            | Statement::Close(_)
+                if *is_restricted =>
+            {
+                return Err(SqlError::denied("cannot execute this statement within security-restricted operation"));
+            }
+            _ => {}
+        }
+        if *only_reads && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
             return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
         }
         let Some(Query { root, .. }) = statement.query().filter(|_| self.is_running()) else { return Ok(()) };
@@ -82,6 +117,10 @@ impl Routines {
     }
 }
 
+fn controls_transaction() -> SqlError {
+    SqlError::unsupported("this way of controlling a transaction, in a function,")
+}
+
 fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
 }
@@ -94,8 +133,18 @@ fn write_of(statement: &Statement) -> Option<&Write> {
     }
 }
 
+fn check_owner(Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
+    view.drift.as_ref().filter(|_| routine.is_security_definer).map_or(Ok(()), |drift| drift.check_owner(routine.id))
+}
+
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
-    let field = |(name, ty): &(String, Type)| Field { name: name.clone(), ty: *ty, origin: None, row_type: None };
+    let field = |(name, ty): &(String, Type)| Field {
+        name: name.clone(),
+        ty: *ty,
+        origin: None,
+        row_type: None,
+        modifier: None,
+    };
     callee.routine.outputs().next().map(|_| callee.columns.iter().map(field).collect())
 }
 
@@ -114,6 +163,7 @@ impl Session {
             false => self.status() == Status::Idle && !self.script_has_several,
         };
         let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
+        check_owner(&callee, &view)?;
         let catalog = view.catalog.clone();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
@@ -121,7 +171,7 @@ impl Session {
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
-        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, output_arguments })
+        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, is_of_write: false, output_arguments })
     }
 
     pub(super) async fn call_for_client(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
@@ -133,11 +183,18 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
+        check_owner(&callee, view)?;
+        if let Some(mut effect) = earlier_effect {
+            self.make_advisory_calls(&mut effect.query.root, view).await?;
+            let result = self.only_row(effect.query, view).await?.remove(0);
+            self.adopt_assignments().await?;
+            return Ok((CallResult::Effect(effect.number, result), None));
+        }
         // A call that may not be needed could recur for ever.
         if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
             return Ok((CallResult::Varies, None));
@@ -145,10 +202,9 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
-        if !is_volatile || !is_made_once {
-            scope.callers_view = Some(view.clone());
-        }
-        if let Some(write) = write_of(statement).filter(|_| is_volatile)
+        scope.only_reads |= !is_volatile || !is_made_once;
+        scope.callers_view = (!is_volatile).then(|| view.clone());
+        if let Some(write) = write_of(statement).filter(|write| is_volatile && write.shows_calls_its_rows())
             && (!is_made_once || write.query.root.has_successive_parts())
         {
             scope.half_written.push(write.table.id);
@@ -206,6 +262,10 @@ impl Session {
         if let Some(values) = memory::refusable(|| plpgsql::constant_row(&query, &context, true))? {
             return Ok(values);
         }
+        self.only_row(query, view).await
+    }
+
+    async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let fields = dispatch::fields(&query);
         let mut rows = self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields);
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
@@ -227,18 +287,14 @@ impl Session {
         scope.stack.push(*id);
         scope.has_owners_rights |= is_security_definer;
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
-        let has_overrides = owner.is_some() || !settings.is_empty();
-        let overridden =
-            has_overrides.then(|| self.settings_to_change().override_with(settings, owner.map(|it| &**it)));
         let context = self.context.clone();
-        let outer = std::mem::replace(&mut self.routines.scope, scope);
+        let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
 
         let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
         let outcome = plpgsql::call(&mut host, callee, arguments).await;
 
-        self.routines.scope = outer;
+        self.leave(frame);
         self.context = expr::Context { transaction_start: self.context.transaction_start, ..context };
-        overridden.into_iter().for_each(|overridden| self.settings.restore(overridden));
         outcome
     }
 
@@ -266,19 +322,8 @@ impl Session {
     }
 
     async fn run_in_routine(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], most_rows: u64) -> Result<Reply> {
-        let controls_transaction = matches!(
-            parsed.as_session_statement(),
-            Some(
-                Statement::Begin { .. }
-                    | Statement::Commit
-                    | Statement::Rollback
-                    | Statement::Savepoint(_)
-                    | Statement::Release(_)
-                    | Statement::RollbackTo(_)
-            )
-        );
-        if controls_transaction || parsed.file_log().is_some() {
-            return Err(SqlError::unsupported("this way of controlling a transaction, in a function,"));
+        if parsed.file_log().is_some() {
+            return Err(controls_transaction());
         }
         let reply = if parsed.is_call() {
             self.call_procedure(parsed, parameters).await
@@ -293,12 +338,14 @@ impl Session {
         self.bound_memory = None;
         // They must keep their places among the routine's own.
         self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice));
-        let reply = reply?;
+        let reply = reply.inspect_err(|_| self.fail_fetch())?;
+        self.note_delivered();
         self.adopt_assignments().await?;
         Ok(reply)
     }
 
     async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
+        let is_of_write = matches!(outcome, Outcome::Rows(_, Tag::Counted("INSERT" | "UPDATE" | "DELETE")));
         let mut rows = match outcome {
             Outcome::Rows(rows, _) => rows,
             Outcome::CopyOut(..) => return Err(no_client()),
@@ -318,7 +365,7 @@ impl Session {
                 spool.push(batch)?;
             }
         }
-        Ok(Reply { rows: Some(Rows::finished(rows.fields.clone(), spool)), count, ..Reply::default() })
+        Ok(Reply { rows: Some(Rows::finished(rows.fields.clone(), spool)), count, is_of_write, ..Reply::default() })
     }
 }
 

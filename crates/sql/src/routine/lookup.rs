@@ -13,6 +13,7 @@ use crate::invocation::Callee;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
+use crate::variables::DeclaredType;
 
 pub(super) enum Resolved {
     BuiltIn(Expr),
@@ -37,16 +38,15 @@ struct Candidate {
     element: Option<Type>,
 }
 
-/// The type of a variable.
-#[derive(Clone, Copy)]
-pub struct DeclaredType {
-    pub ty: Type,
-    pub second_digits: Option<u8>,
-}
-
 impl DeclaredType {
     pub fn plain(ty: Type) -> Self {
         Self { ty, second_digits: None }
+    }
+
+    /// That of a query's column.
+    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>) -> Self {
+        let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
+        Self { ty, second_digits }
     }
 
     pub fn parse(text: &str) -> Result<Self> {
@@ -64,7 +64,7 @@ pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Ve
     let binder = Binder::new(environment, Parameters::Values(&[]));
     let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
     let declared = |it: &TableColumn| (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits });
-    Ok(relation.columns().iter().map(declared).collect())
+    Ok(relation.own_columns().iter().map(declared).collect())
 }
 
 /// A column has an empty name if it is to be named after the function.
@@ -158,11 +158,37 @@ fn best_of(name: &str, mut candidates: Vec<Candidate>, types: &[Type]) -> Result
     Ok(candidates.pop())
 }
 
+/// The types that a built-in function takes, as far as its bound call shows them.
+fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type> {
+    // No built-in function takes a varchar, though one is passed for a text as it is.
+    let parameter = |ty: Type| if matches!(ty, Type::Varchar(_)) { Type::Text } else { ty };
+    match (name, types, built_in) {
+        // In PostgreSQL these are syntax, take any type, or are a cast that is tried when no function is found.
+        ("coalesce" | "pg_typeof", ..) => Vec::new(),
+        ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "date" | "timestamptz", [ty], _) => {
+            if ty.is_string() || *ty == Type::Unknown { Vec::new() } else { vec![*ty] }
+        }
+        ("text", [Type::Bool | Type::Char(_) | Type::Name | Type::InternalChar], _) => types.to_vec(),
+        ("text", ..) => Vec::new(),
+        (_, _, Expr::Call { args, .. } | Expr::SystemFunctionCall { args, .. }) => {
+            // PostgreSQL declares a `regclass` for many that take an `oid` here.
+            let declared = |(position, arg): (usize, &Expr)| match (types.get(position), arg.ty()) {
+                (Some(&given @ Type::Reg(_)), Type::Oid) => given,
+                (_, ty) => parameter(ty),
+            };
+            args.iter().enumerate().map(declared).collect()
+        }
+        _ => types.iter().map(|ty| if *ty == Type::Unknown { Type::Text } else { parameter(*ty) }).collect(),
+    }
+}
+
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
-    // No built-in function takes a varchar, though one is passed for a text as it is.
-    let parameter = |arg: &Expr| if matches!(arg.ty(), Type::Varchar(_)) { Type::Text } else { arg.ty() };
-    let taken = if let Expr::Call { args, .. } = built_in { args.iter().map(parameter).collect() } else { Vec::new() };
+    let taken = built_in_parameters(built_in, name, types);
+    let is_hidden = (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
+    if is_hidden {
+        return Ok(false);
+    }
     let pairs = || types.iter().zip(&taken);
     if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count()
         == types.len()
@@ -182,6 +208,9 @@ fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[T
 impl Binder<'_> {
     /// The routines that a name may mean, each with the position of its schema in the search path.
     pub fn candidate_routines(&self, name: &str) -> Result<Vec<(Arc<Routine>, usize)>> {
+        if let Some(id) = crate::stored::pinned_routine(name).filter(|_| self.is_in_stored_text()) {
+            return Ok(self.catalog.routine(id).map(|routine| (routine.clone(), 0)).into_iter().collect());
+        }
         let parts: Vec<_> = name.split('.').collect();
         let mut namesakes = self.catalog.routines_named(parts[parts.len() - 1]).peekable();
         // A stored definition qualifies each call of a user's function.
@@ -229,6 +258,7 @@ impl Binder<'_> {
             self.denial = self.require(routine.id, Privileges::EXECUTE).err();
         }
         self.calls.has_any = true;
+        self.relied_on.push(routine.id);
         let call = self.pass_arguments(&best, values)?;
         if let Some(recorder) = &mut self.recorder {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));

@@ -3,20 +3,22 @@
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
 //! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
 
+mod earlier_effects;
 mod inline;
 mod interpreted;
 mod lookup;
 mod once;
 
-use expr::Expr;
+use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{DeclaredType, callee_of, column_types};
+pub use lookup::{callee_of, column_types};
 use model::catalog::Returns;
-use model::{Result, SqlError, SqlState};
+use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
+use crate::scalar::round_time;
 use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::syntax::ast;
 use crate::variables::NameConflict;
@@ -87,7 +89,9 @@ impl Binder<'_> {
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
-                let (plan, columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let row_type = call.callee.routine.row_type();
+                let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let plan = self.as_declared(plan, &mut columns, row_type)?;
                 (plan, columns, names)
             }
         };
@@ -102,9 +106,26 @@ impl Binder<'_> {
         Ok(Some((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) })))
     }
 
+    /// The outputs of a function have no modifiers, unless they are a relation's columns.
+    fn as_declared(&mut self, plan: Logical, columns: &mut [Column], row_type: Option<ObjectId>) -> Result<Logical> {
+        columns.iter().for_each(|column| self.columns.set_modifier(*column, None));
+        let Some(relation) = row_type else { return Ok(plan) };
+        let mut rounded = Vec::new();
+        for (column, stored) in columns.iter_mut().zip(self.catalog.row_columns(relation)?.iter()) {
+            if stored.second_digits.is_some() {
+                let value = round_time((*column).into(), stored.second_digits)?;
+                *column = self.columns.add_like(*column);
+                rounded.push((*column, value));
+            }
+            self.columns.set_modifier(*column, Some((stored.ty, stored.second_digits)));
+        }
+        Ok(if rounded.is_empty() { plan } else { plan.extend(rounded) })
+    }
+
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
         self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
-            let lookup::Resolved::Routine(call) = binder.resolve_call(&call.name, &call.args, true)? else {
+            let name = if call.is_built_in { &format!("pg_catalog.{}", call.name) } else { &call.name };
+            let lookup::Resolved::Routine(call) = binder.resolve_call(name, &call.args, true)? else {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };
