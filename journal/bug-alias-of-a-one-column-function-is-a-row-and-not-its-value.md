@@ -4,6 +4,6 @@
 
 **Cause.** Its FROM item was always an anonymous record.
 
-**Fix.** It is now the value, or a row of the table that the function returns. As for a table, such a row whose columns have aliases is refused with 0A000; it had the wrong field names.
+**Fix.** It is now the value, or a row of the table that the function returns. If its columns have aliases, its JSON keeps the table's names, as in PostgreSQL.
 
 **Test.** `bugs/wrong/alias-of-a-one-column-function-is-a-row-and-not-its-value.sql`, and `scripts/names_in_functions.sql`.

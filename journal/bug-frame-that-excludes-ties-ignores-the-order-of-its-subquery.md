@@ -4,6 +4,8 @@
 
 **Cause.** Ties are broken by more sort keys, which would change the rows that such a frame excludes.
 
-**Still open.** Other frames are turned into one range of row numbers, but these are up to three ranges. The cure is a list of tie-breaking keys in the plan's `Window`, which changes its format.
+**Fix.** The plan's `Window` has `tie_breakers`, which order peers and leave them peers.
 
-**Test.** `bugs/wrong/frame-that-excludes-ties-ignores-the-order-of-its-subquery.sql`.
+**Cost.** It is a new field of the plan (`Window`, 3, since version 2), set only for such frames. At cluster version 1 it stays unset, and such peers come in any order.
+
+**Test.** `bugs/wrong/frame-that-excludes-ties-ignores-the-order-of-its-subquery.sql`, and `scripts/written_order.sql`.

@@ -4,6 +4,6 @@
 
 **Cause.** Any name with a dot was taken for a user's own setting.
 
-**Fix.** Any value but the default is refused with 0A000. They were not implemented.
+**Fix.** The interpreter reads them. Refusing them was tried first, and failed scripts that had worked. `shadowed_variables`, which only checks a definition, still finds nothing.
 
-**Test.** `bugs/wrong/plpgsql-settings-are-accepted-and-ignored.py`.
+**Test.** `bugs/wrong/plpgsql-settings-are-accepted-and-ignored.py`, and `scripts/plpgsql_settings.sql`.

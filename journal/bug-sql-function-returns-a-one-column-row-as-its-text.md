@@ -4,6 +4,6 @@
 
 **Cause.** The body's outputs were always paired with the result's fields.
 
-**Fix.** An only output that is a row is expanded. A function that is not inlined refuses it with 0A000.
+**Fix.** An only output that is a row is expanded, whether or not the function is inlined.
 
 **Test.** `bugs/wrong/sql-function-returns-a-one-column-row-as-its-text.py`, and `scripts/names_in_functions.sql`.

@@ -13,21 +13,21 @@ Now `plan::RowOrders` says which rows have an order, and one pass (`planner::wri
 | a window function that tells peers apart, and so DISTINCT ON | more sort keys, in a window of its own |
 | another sort | more sort keys |
 
-An order passes filters, projections, limits, subqueries, windows, sets, LATERAL, a join with one row, the left side of a left join, UNION ALL, WITH and RETURNING.
-It does not pass a grouping, DISTINCT or another join, where PostgreSQL's own order depends on its plan.
+An order passes filters, projections, limits, subqueries, windows, sets, LATERAL, a join with one row, the first side of an inner or left join, UNION ALL, WITH and RETURNING.
+It does not pass a grouping, DISTINCT, a full join or the second side of a join, where PostgreSQL's own order depends on its plan.
 
 | Instead | Why not |
 | --- | --- |
 | A physical property that every operator must deliver | Joins, spills, ranges and each rewrite would have to keep it, and one that forgot would be wrong only at size. Keys that are spelled out cannot be lost. |
 | Numbering all sorted rows at once | It would stop filters from sinking, and turn a top-N into a whole sort. Rows are numbered only where ties would show: beneath a set, and in a WITH query that is kept. |
-| A field of tie-breaking keys in a window | It changes the plan's format. `last_value` over a RANGE has its frame's ends found as row numbers instead. |
+| Tie-breaking keys in every window | They change the plan's format, so only a frame that excludes peers has them. `last_value` over a RANGE has its frame's ends found as row numbers instead. |
 
 ## Costs
 
-No format changes. A query that reads a sorted subquery through a join or a window now sorts after it. `INSERT ... SELECT ... ORDER BY` into a serial column passes through one segment.
+The only change of format is `Window::tie_breakers`. A query that reads a sorted subquery through a join or a window now sorts after it. `INSERT ... SELECT ... ORDER BY` into a serial column passes through one segment.
 An INSERT with RETURNING or ON CONFLICT numbers its rows with a window if they have an order or come from a WITH query.
 
 ## Not kept
 
-A frame with EXCLUDE GROUP or EXCLUDE TIES, and a window with a volatile key, take peers in any order.
+A window with a volatile key takes peers in any order.
 Beneath a left side without an order, the LATERAL rows of left rows that have equal arguments are interleaved.

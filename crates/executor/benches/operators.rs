@@ -80,7 +80,8 @@ fn over(
     ty: Type,
 ) -> (Operator, Vec<Column>) {
     let calls = vec![(result(0, ty), WindowCall { function, frame })];
-    let window = Window { partition_by: vec![partition.into()], order_by: ascending(order), calls };
+    let window =
+        Window { partition_by: vec![partition.into()], order_by: ascending(order), calls, ..Window::default() };
     (Operator::Window(window), vec![partition, result(0, ty)])
 }
 

@@ -122,7 +122,7 @@ impl Series {
         // Two integers may be further apart than their own type holds.
         let widened = |value: Expr| match value.ty() {
             Type::Int4 => expr::coerce(value, Type::Int8, Coercion::Implicit),
-            Type::Int8 => expr::coerce(value, Type::NUMERIC, Coercion::Explicit),
+            Type::Int8 => expr::coerce(value, Type::Decimal { precision: 19, scale: 0 }, Coercion::Explicit),
             _ => Ok(value),
         };
         let value = widened(Expr::Column(self.column))?;

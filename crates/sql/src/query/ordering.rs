@@ -352,6 +352,12 @@ impl Binder<'_> {
     ) -> (Logical, Expr) {
         let number = self.columns.add("row_number", Type::Int8);
         let calls = vec![(number, WindowCall { function, frame: Frame::default() })];
-        (Logical::Window { input: Box::new(plan), window: Window { partition_by, order_by, calls } }, number.into())
+        (
+            Logical::Window {
+                input: Box::new(plan),
+                window: Window { partition_by, order_by, calls, ..Window::default() },
+            },
+            number.into(),
+        )
     }
 }

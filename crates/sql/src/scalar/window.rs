@@ -157,7 +157,7 @@ impl Binder<'_> {
     pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
         let call = WindowCall { function, frame: over.frame.clone() };
         let column = self.columns.add(name, ty);
-        let alone = Window { partition_by: Vec::new(), order_by: Vec::new(), calls: vec![(column, call.clone())] };
+        let alone = Window { calls: vec![(column, call.clone())], ..Window::default() };
         let may_be_shared = self.may_share_call(alone.exprs());
         let windows = &mut self.level().windows;
         match windows

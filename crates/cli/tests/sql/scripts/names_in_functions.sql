@@ -27,7 +27,6 @@ SELECT * FROM of_ids ORDER BY 1;
 SELECT min(length(x::text)) FROM ids() WITH ORDINALITY x;
 SELECT id, x FROM (VALUES (1), (3)) v (id) LEFT JOIN ids() x USING (id) ORDER BY 1;
 SELECT to_json(x)::text, pg_typeof(x)::text FROM bills() x ORDER BY 1;
--- expect: 0A000
 SELECT to_json(x)::text FROM bills() x (a, b) ORDER BY 1;
 
 -- A bound cursor sees the present values of the variables that were declared before it.
@@ -63,3 +62,15 @@ BEGIN
 END $$;
 INSERT INTO bill SELECT defines(), 9;
 SELECT * FROM bill ORDER BY 1;
+
+-- Aliases name the fields of a function's row in the statement, but not in its JSON.
+SELECT x::text, (x).a, (x).*, to_json(x)::text, pg_typeof(x)::text FROM bills() x (a, b) ORDER BY 1;
+CREATE VIEW renamed_bills AS SELECT x::text AS spelled, to_json(x)::text AS doc FROM bills() x (a);
+SELECT * FROM renamed_bills ORDER BY 1;
+
+-- A SQL function that is not inlined may return its row as one value too.
+CREATE FUNCTION bills_over(least_amount int) RETURNS SETOF bill LANGUAGE sql
+AS 'SELECT 1; SELECT b FROM bill b WHERE amount > least_amount UNION ALL SELECT NULL WHERE least_amount < 0';
+SELECT * FROM bills_over(5);
+SELECT * FROM bills_over(100);
+SELECT * FROM bills_over(-1) ORDER BY 1;

@@ -86,3 +86,29 @@ UPDATE d SET day = day + (numbered.n % 1000)::int FROM (SELECT id, nextval('s') 
 SELECT sum((day - '2020-01-01') * id::bigint) FROM d;
 SELECT nextval('s'), id FROM t ORDER BY x LIMIT 3;
 SELECT nextval('s'), id FROM largest LIMIT 3;
+
+-- A series and a VALUES list are numbered in their own order.
+CREATE TABLE numbered (n serial, x int) DISTRIBUTED BY (x);
+INSERT INTO numbered (x) SELECT g FROM generate_series(1, 20000) g;
+INSERT INTO numbered (x) VALUES (20001), (20002), (20003);
+INSERT INTO numbered (x) SELECT generate_series(20004, 30000);
+SELECT count(*) FROM numbered WHERE n <> x;
+SELECT g, row_number() OVER () FROM generate_series(-2000000000, 2000000000, (SELECT 200000000 * max(k) FROM o)) g ORDER BY 1;
+
+-- The first side of a join keeps its order.
+ANALYZE o;
+SELECT id, doc::text FROM largest JOIN o USING (k) LIMIT 3;
+SELECT md5(string_agg(id::text, ',')) FROM largest, o WHERE largest.k = o.k;
+
+-- A sorted input of UNION ALL may be followed by an endless one.
+WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless)
+SELECT count(*) FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM endless) both_parts LIMIT 8) first_rows;
+
+-- Frames that exclude peers.
+SELECT sum(f::bigint * id), sum(l::bigint * id), sum(third::bigint * id), sum(s::bigint * id) FROM (
+    SELECT id, first_value(id) OVER (w GROUPS 1 PRECEDING EXCLUDE GROUP) f,
+        last_value(id) OVER (w RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING EXCLUDE TIES) l,
+        nth_value(id, 3) OVER (w RANGE UNBOUNDED PRECEDING EXCLUDE TIES) third,
+        sum(id) OVER (w ROWS BETWEEN 90 PRECEDING AND 5 FOLLOWING EXCLUDE GROUP) s
+    FROM by_k WINDOW w AS (ORDER BY k)
+) w;
