@@ -323,6 +323,7 @@ impl Planner<'_> {
         let split = has_segments
             && input.locus.sites.has_copies()
             && length >= SPLIT_SERIES_ROWS
+            && !self.limited_series.contains(&series.column.id)
             && self.rules().try_fire(Rule::ParallelSeries);
         let locus = if split { Sites::Spread.into() } else { input.locus };
         let cost = cost::evaluate(profile.rows * self.cluster.share(locus.sites), 2);

@@ -71,6 +71,8 @@ pub struct Planner<'a> {
     wide_scans: Vec<fetch::Stored>,
     /// The scanned columns that an earlier placement of this plan fetched late.
     deferred: ColumnSet,
+    /// The series whose first rows a limit takes. They are not split, so that those are the first.
+    limited_series: ColumnSet,
     /// Set by a limit, and taken by the grouping beneath it.
     first_groups: Option<first_groups::FirstGroups>,
 }
@@ -133,6 +135,7 @@ fn place_once(
         search_joins,
         interesting_keys: interesting_keys::InterestingKeys::of(&root),
         spools: HashMap::new(),
+        limited_series: ColumnSet::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
         has_partial_copies,

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use expr::{Expr, SortKey};
+use expr::{ColumnId, Expr, SortKey};
 use model::{Result, Rule, SqlError};
 use plan::Flow;
 use plan::logical::Logical;
@@ -69,6 +69,7 @@ impl Planner<'_> {
         {
             return self.plan_towards(cheaper, home);
         }
+        self.limited_series.extend(series_beneath(&input));
         let wanted = limit.map(|limit| limit.saturating_add(offset));
         let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
             Logical::Sort { input, keys } => {
@@ -103,6 +104,15 @@ impl Planner<'_> {
         });
         let limited = limited.collect();
         Ok(Choices::new(profile, limited))
+    }
+}
+
+/// The series whose rows reach this node through nothing but filters and projections.
+fn series_beneath(node: &Logical) -> Option<ColumnId> {
+    match node {
+        Logical::Series { series, .. } => Some(series.column.id),
+        Logical::Filter { input, .. } | Logical::Project { input, .. } => series_beneath(input),
+        _ => None,
     }
 }
 

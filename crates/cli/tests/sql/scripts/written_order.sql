@@ -92,6 +92,7 @@ CREATE TABLE numbered (n serial, x int) DISTRIBUTED BY (x);
 INSERT INTO numbered (x) SELECT g FROM generate_series(1, 20000) g;
 INSERT INTO numbered (x) VALUES (20001), (20002), (20003);
 INSERT INTO numbered (x) SELECT generate_series(20004, 30000);
+INSERT INTO numbered (x) SELECT g FROM generate_series(30001, 330000) g LIMIT 10000;
 SELECT count(*) FROM numbered WHERE n <> x;
 SELECT g, row_number() OVER () FROM generate_series(-2000000000, 2000000000, (SELECT 200000000 * max(k) FROM o)) g ORDER BY 1;
 
