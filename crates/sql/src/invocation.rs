@@ -10,6 +10,8 @@ use model::catalog::{Returns, Routine};
 use model::{SqlError, Type, Value};
 use plan::logical::Query;
 
+use crate::variables::Letters;
+
 /// A routine, with the types that one call of it has chosen.
 #[derive(Clone, Debug)]
 pub struct Callee {
@@ -17,7 +19,7 @@ pub struct Callee {
     /// What `anyelement` stands for.
     pub element: Option<Type>,
     /// The collation of its arguments.
-    pub letters: crate::Letters,
+    pub letters: Letters,
     /// The columns of its result.
     pub columns: Vec<(String, Type)>,
 }

@@ -14,24 +14,9 @@ use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::Field;
 use crate::type_name::{check_collatable, knows_unicode};
+use crate::variables::Letters;
 
 const MARK: &str = "(collate)";
-
-/// The letters that have cases under a collation.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Letters {
-    /// No collation was named, so any that this meets wins.
-    #[default]
-    Default,
-    Ascii,
-    Unicode,
-    InDoubt,
-}
-
-impl Letters {
-    /// Each is at the position of its number.
-    pub const ALL: [Self; 4] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt];
-}
 
 #[derive(Default)]
 pub(crate) struct LetterCases {

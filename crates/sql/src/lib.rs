@@ -64,7 +64,6 @@ pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
-pub use letter_case::Letters;
 pub use orphans::Orphans;
 pub use routine::{callee_of, column_types};
 pub use statement::{
@@ -74,4 +73,4 @@ pub use statement::{
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, DeclaredType, NameConflict, Variable, Variables};
+pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

@@ -10,8 +10,6 @@ pub struct DeclaredType {
     pub second_digits: Option<u8>,
 }
 
-use crate::Letters;
-
 #[derive(Clone, Default)]
 pub struct Variables {
     /// Outermost first, so a later one hides an earlier one of its name.
@@ -50,6 +48,22 @@ pub enum NameConflict {
     Error,
     UseColumn,
     UseVariable,
+}
+
+/// The letters that have cases under a collation.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Letters {
+    /// No collation was named, so any that this meets wins.
+    #[default]
+    Default,
+    Ascii,
+    Unicode,
+    InDoubt,
+}
+
+impl Letters {
+    /// Each is at the position of its number.
+    pub const ALL: [Self; 4] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt];
 }
 
 impl Variables {

@@ -13,7 +13,7 @@ use crate::invocation::Callee;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
-use crate::variables::DeclaredType;
+use crate::variables::{DeclaredType, Letters};
 
 pub(super) enum Resolved {
     BuiltIn(Expr),
@@ -79,7 +79,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
         Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
         Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
     };
-    Ok(Callee { routine: routine.clone(), element, letters: crate::Letters::Default, columns })
+    Ok(Callee { routine: routine.clone(), element, letters: Letters::Default, columns })
 }
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
