@@ -24,11 +24,13 @@ use plan::{Columns, RowOrder, RowOrders};
 
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
-use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order};
+use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size};
 use crate::subquery_joins::{correlated_columns, joins_subquery};
 
 /// A VALUES list of so few rows draws from a sequence in order without a sort.
 const MOST_UNSORTED_VALUES: usize = 1000;
+/// Nested projections could otherwise double a condition at each level.
+const LARGEST_COPIED_CONDITION: usize = 1000;
 
 pub fn make_explicit(root: &mut Logical, columns: &mut Columns) {
     let mut pass = Pass { orders: RowOrders::within(root), columns, definitions: HashMap::new() };
@@ -96,14 +98,27 @@ fn may_be_shuffled(node: &Logical) -> bool {
     contains(node, &is_shared) && !has_recursion(node)
 }
 
-/// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end.
-fn limit_recursions(node: &mut Logical, rows: u64) {
+/// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end. Only the rows that meet
+/// `condition` count.
+fn limit_recursions(node: &mut Logical, rows: u64, mut condition: Expr) {
+    if condition.is_volatile() || size(&condition) > LARGEST_COPIED_CONDITION {
+        return;
+    }
     match node {
-        Logical::Project { input, .. } => limit_recursions(input, rows),
-        Logical::UnionAll { inputs, .. } => {
-            for (input, _) in inputs.iter_mut().filter(|(input, _)| has_recursion(input)) {
-                limit_recursions(input, rows);
-                *input = Logical::Limit { input: Box::new(input.take()), offset: 0, limit: Some(rows) };
+        Logical::Filter { input, predicate } => {
+            limit_recursions(input, rows, Expr::all(vec![condition, predicate.clone()]));
+        }
+        Logical::Project { input, exprs } => {
+            condition.replace(&mut |part| Some(exprs.iter().find(|it| part.as_column() == Some(it.0))?.1.clone()));
+            limit_recursions(input, rows, condition);
+        }
+        Logical::UnionAll { columns, inputs } => {
+            for (input, outputs) in inputs.iter_mut().filter(|(input, _)| has_recursion(input)) {
+                let mut own = condition.clone();
+                own.replace(&mut |part| {
+                    Some(outputs[columns.iter().position(|it| part.as_column() == Some(*it))?].into())
+                });
+                *input = Logical::Limit { input: Box::new(input.take().filter(own)), offset: 0, limit: Some(rows) };
             }
         }
         _ => {}
@@ -145,7 +160,7 @@ impl Pass<'_> {
         }
         let needs_sorted_input = self.needs_sorted_input(node);
         if let (true, Logical::Limit { input, offset, limit: Some(limit) }) = (needs_sorted_input, &mut *node) {
-            limit_recursions(input, offset.saturating_add(*limit));
+            limit_recursions(input, offset.saturating_add(*limit), Expr::TRUE);
         }
         let ends_recursion = is_wanted && !needs_sorted_input && limits_recursion(node);
         match node {

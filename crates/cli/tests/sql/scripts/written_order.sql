@@ -104,6 +104,8 @@ SELECT md5(string_agg(id::text, ',')) FROM largest, o WHERE largest.k = o.k;
 -- A sorted input of UNION ALL may be followed by an endless one.
 WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless)
 SELECT count(*) FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM endless) both_parts LIMIT 8) first_rows;
+WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless)
+SELECT count(*), min(k) FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM endless) both_parts WHERE k % 5 = 0 LIMIT 8) first_rows;
 
 -- Frames that exclude peers.
 SELECT sum(f::bigint * id), sum(l::bigint * id), sum(third::bigint * id), sum(s::bigint * id) FROM (
