@@ -25,6 +25,8 @@ use crate::folder::{Listed, MAX_FILES, changed, glob_of, is_hidden, too_many_fil
 
 /// S3 takes no part below 5 MiB but the last, and no more than 10,000 parts.
 pub(crate) const PART_BYTES: usize = 8 << 20;
+/// The longest mark that a claim may hold.
+pub(crate) const MARK_BYTES: u64 = 64;
 const RETRY_FOR: Duration = Duration::from_secs(20);
 const REQUESTS_AT_ONCE: usize = 16;
 
@@ -110,9 +112,18 @@ impl Key {
                 Err(_) if self.head(path).await?.is_none() => drop(store.put(path, payload()).await?),
                 Err(_) => {}
             }
-            match store.get(path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(false),
-                found => Ok(found?.bytes().await? == mark),
+            Ok(())
+        })?;
+        Ok(self.mark()?.is_some_and(|found| found == mark))
+    }
+
+    /// What [`Key::claim`] put, or `None` if there is no such object. One that is too long has an empty mark.
+    pub fn mark(&self) -> Result<Option<String>> {
+        self.wait(async {
+            match self.store.get(&self.path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Ok(found) if found.meta.size > MARK_BYTES => Ok(Some(String::new())),
+                found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into_owned())),
             }
         })
     }

@@ -19,18 +19,32 @@ async fn no_error_says_rolled_back_once_files_are_published() {
         assert!(session.error(&fail).await.starts_with("40001"), "after {sql}");
     }
     session.run("BEGIN; INSERT INTO outgoing VALUES (3); SAVEPOINT s").await;
-    assert!(session.error("SET statement_timeout = 50; SELECT pg_sleep(600)").await.starts_with("57014"));
+    assert!(session.error("DO $$ BEGIN RAISE query_canceled; END $$").await.starts_with("57014"));
     assert!(session.error(&format!("ROLLBACK TO s; {fail}")).await.starts_with("08007"));
     assert!(session.error(&format!("ROLLBACK; {fail}")).await.starts_with("40001"));
     assert_eq!(fs::read_dir(folder.join("out")).unwrap().count(), 3);
 }
 
 #[tokio::test]
-async fn an_export_does_not_publish_into_a_folder_that_another_has_claimed() {
+async fn an_export_takes_over_the_claim_of_a_coordinator_that_died() {
     let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
-    write(&folder, "out/_publishing", "");
-    assert!(session.error("COPY (SELECT 1) TO 'out/'").await.starts_with("58P02"));
-    fs::remove_file(folder.join("out/_publishing")).unwrap();
+    write(&folder, "out/_publishing", "1-dead");
+    write(&folder, "out/_writing-1-dead/draft", "2\n");
     session.run("COPY (SELECT 1) TO 'out/'").await;
-    assert!(!folder.join("out/_publishing").exists());
+    assert!(folder.join("out/_SUCCESS").exists());
+    assert_eq!(fs::read_dir(folder.join("out")).unwrap().count(), 2);
+}
+
+#[tokio::test]
+async fn of_exports_that_race_for_a_folder_one_fills_it() {
+    let (cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let sessions = [session, cluster.connect().await, cluster.connect().await, cluster.connect().await];
+    for round in 0..10 {
+        let export = format!("COPY (SELECT 1) TO '{round}/'");
+        let outcomes = futures::future::join_all(sessions.iter().map(|session| session.try_rows(&export))).await;
+        let errors: Vec<_> = outcomes.iter().filter_map(|it| testbed::sqlstate(it.as_ref().err()?)).collect();
+        assert_eq!(errors, ["58P02"; 3]);
+        let names = fs::read_dir(folder.join(round.to_string())).unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("part-")).count(), 1);
+    }
 }

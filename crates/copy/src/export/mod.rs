@@ -6,6 +6,7 @@
 //! Invariant: a failed attempt's files are never published, since no one reports them. And a folder that must be empty
 //! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
 
+mod claim;
 mod file;
 mod place;
 mod to_parquet;
@@ -15,16 +16,15 @@ use memory::Account;
 use model::{Batch, Result, SqlError, SqlState};
 use plan::Export;
 
+use self::claim::Claim;
 use self::file::FileWriter;
-use self::place::Place;
+use self::place::{Place, Sink};
 use crate::LoadFolder;
 
 /// A file ends once it is this large, so that many can read the export at once.
 const FILE_BYTES: u64 = 256 << 20;
 /// What Hadoop's tools wait for.
 const SUCCESS: &str = "_SUCCESS";
-/// Held by the one export that is publishing into a folder which must be empty.
-const CLAIM: &str = "_publishing";
 
 /// One writer's share of an export. If that goes to a bucket, every method blocks.
 pub struct Exporter {
@@ -87,7 +87,11 @@ impl Exporter {
 }
 
 fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
-    Place::find(folder, &export.folder)?.join(&format!("_writing-{}", export.token))
+    Place::find(folder, &export.folder)?.join(&drafts_name(&export.token))
+}
+
+fn drafts_name(token: &str) -> String {
+    format!("_writing-{token}")
 }
 
 /// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
@@ -110,30 +114,17 @@ fn check_is_empty(export: &Export, destination: &Place) -> Result<()> {
 pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
     let source = drafts_of(export, folder)?;
     let destination = Place::find(folder, &export.folder)?;
-    if !export.needs_empty_folder {
-        return move_drafts(export, &source, &destination, drafts);
-    }
-    if !destination.claim(CLAIM, &export.token)? {
-        let message = format!("folder \"{}\" has been claimed by another export", export.folder);
-        return Err(SqlError::new(SqlState::DUPLICATE_FILE, message)
-            .hint(format!("Name a new folder. If that export's coordinator died, delete the folder's {CLAIM}.")));
-    }
-    let published =
-        check_is_empty(export, &destination).and_then(|()| move_drafts(export, &source, &destination, drafts));
-    // A claim that stays behind is hidden, and changes nothing about this export's outcome.
-    let _ = destination.remove(CLAIM);
-    published
-}
-
-fn move_drafts(export: &Export, source: &Place, destination: &Place, drafts: &[String]) -> Result<()> {
+    let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
     let name = |(position, draft): (usize, &String)| {
         let numbered = || format!("part-{}-{position:05}{}", export.token, export.extension());
         (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
-    let published = destination
-        .take_from(source, &names)
-        .and_then(|()| if export.needs_empty_folder { destination.create(SUCCESS)?.finish() } else { Ok(()) });
+    let moved = destination.take_from(&source, &names);
+    // A lost claim is also the reason for a draft that has gone.
+    let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved);
+    let has_begun_success = claim.is_some() && moved.is_ok();
+    let published = if has_begun_success { destination.create(SUCCESS).and_then(Sink::finish) } else { moved };
     let Err(error) = published else { return Ok(()) };
     let is_undone = if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
@@ -141,7 +132,7 @@ fn move_drafts(export: &Export, source: &Place, destination: &Place, drafts: &[S
     } else {
         // A copy that the store is still making fails once its draft is gone.
         let _ = source.remove_all();
-        let success = export.needs_empty_folder.then_some(SUCCESS);
+        let success = has_begun_success.then_some(SUCCESS);
         let mut made = success.into_iter().chain(names.iter().map(|(_, name)| name.as_str()));
         made.all(|name| destination.remove(name).is_ok())
     };

@@ -9,7 +9,7 @@ use model::{Result, SqlError, SqlState};
 use plan::bucket_and_key;
 
 use crate::LoadFolder;
-use crate::bucket::{Key, ObjectWriter, PART_BYTES};
+use crate::bucket::{Key, MARK_BYTES, ObjectWriter, PART_BYTES};
 use crate::folder::is_hidden;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -81,9 +81,27 @@ impl Place {
         match self.join(name)? {
             Place::Local(path) => match File::create_new(&path) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
-                made => made.map(|_| true).map_err(|error| unwritable(&path, error)),
+                made => {
+                    let marked = made.and_then(|mut file| file.write_all(mark.as_bytes()));
+                    marked.map(|()| true).map_err(|error| unwritable(&path, error))
+                }
             },
             Place::Remote(key) => key.claim(mark),
+        }
+    }
+
+    /// What [`Place::claim`] wrote, or `None` if there is no such file. Any other thing of that name has an empty mark.
+    pub fn mark_in(&self, name: &str) -> Result<Option<String>> {
+        let path = match self.join(name)? {
+            Place::Local(path) => path,
+            Place::Remote(key) => return key.mark(),
+        };
+        let is_mark = |found: fs::Metadata| found.is_file() && found.len() <= MARK_BYTES;
+        let read = |found| if is_mark(found) { fs::read(&path) } else { Ok(Vec::new()) };
+        match path.symlink_metadata().and_then(read) {
+            Ok(mark) => Ok(Some(String::from_utf8_lossy(&mark).into_owned())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(unwritable(&path, error)),
         }
     }
 
