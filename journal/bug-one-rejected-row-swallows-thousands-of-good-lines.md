@@ -7,4 +7,5 @@ once for each line. A NUL quotes nothing. A header fails the load if it never en
 
 Tests: the reproduction, and `a_rejected_row_takes_no_good_line_with_it`.
 Cost: a true row of several lines fails the load if it is bad and one of its lines is itself a good row. PostgreSQL loads nothing after a header that never ends, and says nothing; here that is 22P04.
+An independent review found that a header with two names of two lines each, as a spreadsheet writes them, was refused. A delimiter between quotes no longer counts.
 Not done: two stray quotes that make one *valid* row still do so, as in PostgreSQL.

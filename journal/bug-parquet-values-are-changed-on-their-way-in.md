@@ -6,4 +6,4 @@ An integer now takes the float's own value. `parquet/spelt.rs` refuses text of w
 digits of a second beyond the sixth, and the blanks beyond a `varchar`'s length. The last two hold for a file's strings too.
 
 Tests: the reproduction, and `values_that_parquet_spells_as_text_arrive_exactly_or_not_at_all`. It cost nothing.
-Not done: the elements of an array in a folder's name are still read as text is.
+An independent review added the same check for each element of an array in a folder's name.

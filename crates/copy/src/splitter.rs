@@ -192,7 +192,7 @@ impl Splitter {
             if count_of(b'\r', header) > count_of(b'\n', header) {
                 return Err(bad_format("lines of COPY data must end with a line feed"));
             }
-            if self.options.may_mix_line_ends && has_row_inside(header, self.options.delimiter) {
+            if self.options.may_mix_line_ends && has_row_inside(header, &self.options) {
                 return Err(self.header_swallows_rows());
             }
             self.uses_crlf = header.ends_with(b"\n").then(|| ends_in_crlf(header, &self.options));
@@ -297,12 +297,18 @@ fn has_quotes(options: &CopyOptions) -> bool {
 }
 
 /// Whether a header of several lines has a whole line inside it that has as many fields as its first, as a row would.
-fn has_row_inside(header: &[u8], delimiter: u8) -> bool {
+///
+/// That line is read by itself, so the one between two names of two lines each, `date","due`, has but one field.
+fn has_row_inside(header: &[u8], options: &CopyOptions) -> bool {
+    let delimiters = |line: &[u8]| -> usize {
+        let unquoted = line.split(|&byte| byte == options.quote && has_quotes(options)).step_by(2);
+        unquoted.map(|text| count_of(options.delimiter, text)).sum()
+    };
     let mut lines = header.split_inclusive(|&byte| byte == b'\n');
     let first = lines.next().unwrap_or_default();
-    let least = count_of(delimiter, first).max(usize::from(header.contains(&delimiter)));
+    let least = delimiters(first).max(usize::from(header.contains(&options.delimiter)));
     lines.next_back();
-    lines.any(|line| count_of(delimiter, line) >= least)
+    lines.any(|line| delimiters(line) >= least)
 }
 
 /// In the text format, a carriage return after a backslash is data.

@@ -172,6 +172,8 @@ fn a_rejected_row_takes_no_good_line_with_it() {
         (&header, "id,\"note\n1,a\n", None),
         (&header, "id,size in \"\n1,a\n2,6\"\n3,c\n", None),
         (&header, "id,\"a\nlong\nnote\"\n1,a\n", Some((1, 0))),
+        (&header, "\"the\nid\",\"the\nnote\"\n1,a\n", Some((1, 0))),
+        (&header, "id\",note\n1,\"a\"\n2,6\"\n3,c\n", None),
         (&csv(), "1,a\nx,\"two\nlines\"\n3,c\n", Some((2, 1))),
         (&csv(), "1,a\n2,6\" b\nx,7\",c\n4,d\n", Some((2, 2))),
         (&csv(), "1,a\rb\n2,c\n", Some((1, 1))),

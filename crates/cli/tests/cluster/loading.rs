@@ -441,6 +441,8 @@ async fn values_that_parquet_spells_as_text_arrive_exactly_or_not_at_all() {
         ("timestamp", "2025-03-01 10%3A00%3A00.1234567", "22008"),
         ("timestamp", "2025-03-01 10%3A00%3A00+02", "22008"),
         ("varchar(2)", "ab ", "22001"),
+        ("numeric(5,2)[]", "{0.080,NULL}", "{0.08,NULL}"),
+        ("numeric(5,2)[]", "{1,0.0825}", "22003"),
     ] {
         write(&folder, &format!("v={value}/part"), &other);
         assert_eq!(load(ty, &format!("v={value}/part")).await, expected, "{value} as {ty}");

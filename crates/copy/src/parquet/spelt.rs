@@ -51,6 +51,15 @@ pub fn read_exactly(text: &str, ty: Type, context: &Context) -> Result<ArrayRef>
             micros.is_none_or(|micros| micros % i128::from(Interval::MICROS_PER_DAY) == 0)
         }
         Type::Timestamp => as_type(Type::TimestampTz).is_none_or(|instant| instant == value),
+        Type::Array(element) => {
+            let Some(Value::Bytes(texts)) = as_type(Type::TEXT_ARRAY) else { return Ok(array) };
+            for text in expr::array_elements(&texts, Type::TEXT_ARRAY) {
+                if let Value::Text(text) = text {
+                    read_exactly(&text, element.ty(), context)?;
+                }
+            }
+            true
+        }
         Type::Name | Type::InternalChar => value == Value::Text(text.to_owned()),
         _ => true,
     };
