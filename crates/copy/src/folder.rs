@@ -166,6 +166,11 @@ impl Walk {
     }
 }
 
+/// The pattern that matches only this name.
+pub fn pattern_for(name: &str) -> String {
+    glob::Pattern::escape(name)
+}
+
 pub(crate) fn glob_of(step: &str) -> Result<glob::Pattern> {
     if step.contains("**") {
         return Err(SqlError::unsupported("** in a file pattern").hint("Name a directory to load all beneath it."));

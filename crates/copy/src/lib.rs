@@ -25,7 +25,7 @@ mod writer;
 pub use self::parquet::ParquetReader;
 pub use bucket::list_bucket;
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
-pub use folder::{Listed, LoadFolder, no_load_folder};
+pub use folder::{Listed, LoadFolder, no_load_folder, pattern_for};
 pub use parser::Parser;
 pub use partitions::no_partition;
 pub use piece::{Piece, Rejection};

@@ -56,6 +56,28 @@ impl Dispatch {
         }
     }
 
+    /// The inode that `name` leads to on the host of `file`, if that has the file's size and time. It waits out a failover.
+    pub async fn inode_of_like(&self, file: &LoadFile, name: &str) -> Result<Option<u64>> {
+        let leader = &self.view.leader;
+        let host = file.host.map(|host| leader.config().host(host).name.clone());
+        let sharing = if host.is_some() { Sharing::FolderOnEachHost } else { Sharing::OneFolder };
+        let location = Location { host, path: copy::pattern_for(name) };
+        let give_up_at = Instant::now() + RETRY_FOR;
+        let hosts = loop {
+            match ask_hosts(&location, sharing, &self.dispatcher, leader, leader.segments()).await {
+                Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
+                    tokio::time::sleep(LONGEST_PAUSE).await;
+                }
+                // It is a link that leads nowhere now, or out of the folder.
+                Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => return Ok(None),
+                hosts => break hosts?,
+            }
+        };
+        let wanted = (name, file.version.bytes, file.version.modified);
+        let mut found = hosts.iter().take(1).flat_map(|host| &host.files);
+        Ok(found.find(|it| (&*it.version.name, it.version.bytes, it.version.modified) == wanted).map(|it| it.inode))
+    }
+
     /// One round of a load, which reads `files` if it reads any. Each round after the first is a query of its own.
     pub fn round(&self, is_first: bool, files: Vec<LoadFile>) -> Dispatch {
         let mut round = self.clone();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::time::{Duration, SystemTime};
 
 use crate::loading::{cluster_with_folder, write};
 
@@ -28,6 +29,51 @@ async fn a_file_log_knows_a_file_however_it_is_reached() {
     fs::hard_link(folder.join("march/a.csv"), folder.join("twin.csv")).unwrap();
     session.run("CREATE EXTERNAL TABLE e (LIKE t) LOCATION ('march', 'twin.csv') FORMAT 'csv'").await;
     assert!(session.error("TABLE e").await.starts_with("55000"));
+}
+
+#[tokio::test]
+async fn a_file_log_knows_a_file_that_it_has_under_another_name() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let load = async |path: &str| {
+        let loaded = session.execute(&format!("COPY t FROM '{path}' (FORMAT csv, FILE_LOG loaded)"), &[]).await;
+        loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    for (name, row) in [("one/a[1].csv", "1,a\n"), ("other/a[1].csv", "2,b\n")] {
+        write(&folder, name, row);
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+        fs::File::open(folder.join(name)).unwrap().set_modified(time).unwrap();
+    }
+    symlink("one", folder.join("in")).unwrap();
+    assert_eq!([load("in").await, load("other").await], [Ok(1), Ok(1)]);
+    fs::hard_link(folder.join("one/a[1].csv"), folder.join("twin.csv")).unwrap();
+    assert_eq!(load("twin.csv").await, Ok(0));
+
+    // The folder has moved, and the link has followed it.
+    fs::rename(folder.join("one"), folder.join("two")).unwrap();
+    fs::remove_file(folder.join("in")).unwrap();
+    symlink("two", folder.join("in")).unwrap();
+    assert_eq!(load("in").await, Err("55000".to_owned()));
+
+    // An older log has the name of the link.
+    session.run("UPDATE loaded SET filename = 'in/a[1].csv' WHERE filename LIKE 'one/%'").await;
+    assert_eq!(load("two").await, Ok(0));
+    assert_eq!(session.rows("SELECT id FROM t ORDER BY id").await, ["1", "2"]);
+}
+
+#[tokio::test]
+async fn no_second_file_log_is_made_because_the_loader_may_not_read_the_first() {
+    const LOAD: &str = "COPY t FROM 'a.csv' (FORMAT csv, FILE_LOG loaded)";
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a\n");
+    for role in ["ann", "bob"] {
+        session.run(&format!("CREATE ROLE {role}; CREATE SCHEMA {role} AUTHORIZATION {role}")).await;
+        session.run(&format!("GRANT INSERT ON t TO {role}; GRANT pg_read_server_files TO {role}")).await;
+    }
+    session.run("REVOKE CREATE ON SCHEMA public FROM PUBLIC; SET ROLE ann").await;
+    session.run(LOAD).await;
+    session.run("SET ROLE bob").await;
+    assert!(session.error(LOAD).await.starts_with("55000"));
+    assert_eq!(session.value("SELECT current_user").await, "bob");
 }
 
 #[tokio::test]

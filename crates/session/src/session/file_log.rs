@@ -12,12 +12,13 @@ use std::time::{Duration, SystemTime};
 use itertools::Itertools;
 use model::catalog::{Catalog, Privileges, QualifiedName, Relation};
 use model::config::ClusterConfig;
-use model::{Result, SqlError, SqlState, Value};
+use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
 
 use super::Session;
 use super::environment::Environment;
+use super::file_aliases::Aliases;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
 use crate::provisions::Provisions;
@@ -27,13 +28,13 @@ const COLUMNS: &str = "host text, filename text, relname text, bytes bigint, mod
 const SECOND: i128 = 1_000_000_000;
 
 /// A row of the log, apart from its time.
-struct Entry {
+pub(super) struct Entry {
     /// The host, which is empty for a shared folder, and the file's name with its links followed.
-    key: (String, String),
-    table: String,
-    bytes: i128,
+    pub key: (String, String),
+    pub table: String,
+    pub bytes: i128,
     /// A bucket gives whole seconds, so an object has a digest of its ETag in place of the fraction.
-    modified_ns: i128,
+    pub modified_ns: i128,
 }
 
 impl Session {
@@ -114,19 +115,21 @@ impl Session {
         let is_elsewhere = |log: &&Relation| log.name().name == name && !log.name().schema.starts_with("pg_");
         let all = visible.into_iter().chain(usual.iter().copied()).chain(catalog.relations().filter(is_elsewhere));
         let mut logs: Vec<_> = all.unique_by(|log| log.id()).collect();
+        let loader = self.current_role();
         logs.retain(|log| match visible {
-            Some(visible) if visible.id() == log.id() => self.may_read_file_log(log, catalog),
-            _ => self.may_trust_file_log(log, table, catalog),
+            Some(visible) if visible.id() == log.id() => may_read_file_log(loader, log, catalog),
+            Some(_) => may_trust_file_log(log, table, catalog) && may_read_file_log(loader, log, catalog),
+            // Before a new log is made, even those that the loader may not read are asked.
+            None => may_trust_file_log(log, table, catalog),
         });
         for log in logs {
-            let relname = literal(&format!("{}.{}", table.schema, table.name));
-            let query = format!("SELECT 1 FROM {} WHERE relname = {relname} LIMIT 1", quoted(log.name()));
-            let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else { continue };
-            if rows.next(1).await?.is_none() {
+            if !self.has_files_of(log, table, catalog, client).await? {
                 continue;
             }
             // The visible log may have been emptied on purpose, and the other be only a copy of it.
-            if visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id()) {
+            let is_doubtful =
+                visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id());
+            if is_doubtful || !may_read_file_log(loader, log, catalog) {
                 let message = format!("this table's files are in another log of that name, {}", quoted(log.name()));
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                     .hint("Name the log with its schema."));
@@ -136,20 +139,26 @@ impl Session {
         Ok(visible.map(|log| log.name().clone()))
     }
 
-    fn may_read_file_log(&self, log: &Relation, catalog: &Catalog) -> bool {
-        let Relation::Table(table) = log else { return false };
-        let has_column = |name: &str| table.columns.iter().any(|column| column.name == name);
-        let may = |object, wanted| catalog.privileges(self.current_role(), object).contains(wanted);
-        let may_look = catalog.schema_id(&table.name.schema).is_none_or(|schema| may(schema, Privileges::USAGE));
-        has_column("relname") && has_column("modified_ns") && may_look && may(table.id, Privileges::SELECT)
-    }
-
-    /// A log that the search path does not lead to could have been planted, so its owner must be able to load the table.
-    fn may_trust_file_log(&self, log: &Relation, table: &QualifiedName, catalog: &Catalog) -> bool {
+    /// A log that the loader may not read is asked by the right of its owner.
+    async fn has_files_of(
+        &mut self,
+        log: &Relation,
+        table: &QualifiedName,
+        catalog: &Catalog,
+        client: &mut impl CopySource,
+    ) -> Result<bool> {
         let owner = catalog.access(log.id()).map(|access| access.owner);
-        let may_load =
-            |(owner, table): (_, &Relation)| catalog.privileges(owner, table.id()).contains(Privileges::INSERT);
-        self.may_read_file_log(log, catalog) && owner.zip(catalog.find(table)).is_some_and(may_load)
+        let mut roles = std::iter::once(self.current_role()).chain(owner);
+        let reader = roles.find(|&role| may_read_file_log(role, log, catalog));
+        let Some(reader) = reader else { return Ok(false) };
+        let other = catalog.roles().get(reader).filter(|_| reader != self.current_role());
+        let relname = literal(&format!("{}.{}", table.schema, table.name));
+        let query = format!("SELECT 1 FROM {} WHERE relname = {relname} LIMIT 1", quoted(log.name()));
+        let overridden = self.settings_to_change().override_with(&[], other.map(AsRef::as_ref));
+        let outcome = self.run_sql(&query, client).await;
+        self.settings.restore(overridden);
+        let Outcome::Rows(mut rows, _) = outcome? else { return Ok(false) };
+        Ok(rows.next(1).await?.is_some())
     }
 
     /// A new log goes beside its table if it can, where every loader of the table finds it.
@@ -175,6 +184,8 @@ impl Session {
         let (write, view) = self.resolve_load(copy).await?;
         let config = view.leader.config();
         let table = format!("{}.{}", write.table.name.schema, write.table.name.name);
+        let dispatch = self.dispatch(write.query.clone(), view.clone());
+        let mut aliases = Aliases::among(logged.values());
         let mut values = Vec::new();
         let mut unloaded = Vec::new();
         for file in files {
@@ -183,12 +194,14 @@ impl Session {
             let as_reached = (entry.key.0.clone(), file.version.name.clone());
             match logged.get(&entry.key).or(logged.get(&as_reached)) {
                 Some(earlier) => earlier.check_is(&entry, log)?,
+                None if aliases.have(&file, &entry, log, &dispatch).await? => {}
                 None => {
                     values.push(entry.as_values());
                     unloaded.push(file);
                 }
             }
         }
+        drop(dispatch);
         if unloaded.is_empty() {
             return Ok((0, 0));
         }
@@ -206,8 +219,10 @@ impl Session {
     ) -> Result<HashMap<(String, String), Entry>> {
         let names = files.iter().flat_map(|file| file.real_name.iter().chain([&file.version.name]));
         let names = names.map(|name| literal(name)).join(", ");
-        let query =
-            format!("SELECT host, filename, relname, bytes, modified_ns FROM {log} WHERE filename IN ({names})");
+        // An entry of the same time may be the same file under another name.
+        let times = files.iter().map(|file| nanoseconds(file.version.modified)).unique().join(", ");
+        let wanted = format!("filename IN ({names}) OR modified_ns IN ({times})");
+        let query = format!("SELECT host, filename, relname, bytes, modified_ns FROM {log} WHERE {wanted}");
         let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else {
             return Err(SqlError::internal("a query returned no result"));
         };
@@ -261,17 +276,32 @@ impl Session {
     }
 }
 
+fn may_read_file_log(role: RoleId, log: &Relation, catalog: &Catalog) -> bool {
+    let Relation::Table(table) = log else { return false };
+    let has_column = |name: &str| table.columns.iter().any(|column| column.name == name);
+    let is_log = table.external.is_none() && has_column("relname") && has_column("modified_ns");
+    let may = |object, wanted| catalog.privileges(role, object).contains(wanted);
+    let may_look = catalog.schema_id(&table.name.schema).is_none_or(|schema| may(schema, Privileges::USAGE));
+    is_log && may_look && may(table.id, Privileges::SELECT)
+}
+
+/// A log that the search path does not lead to could have been planted, so its owner must be able to load the table.
+fn may_trust_file_log(log: &Relation, table: &QualifiedName, catalog: &Catalog) -> bool {
+    let owner = catalog.access(log.id()).map(|access| access.owner);
+    let may_load = |(owner, table): (_, &Relation)| catalog.privileges(owner, table.id()).contains(Privileges::INSERT);
+    owner.zip(catalog.find(table)).is_some_and(may_load)
+}
+
 impl Entry {
     fn of(file: &LoadFile, table: &str, config: &ClusterConfig) -> Entry {
         let host = file.host.map_or(String::new(), |host| config.host(host).name.clone());
-        let modified = file.version.modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let digest = |tag: &String| 1 + model::xxh3::hash(tag.trim_matches('"').as_bytes(), 0) % (SECOND as u64 - 1);
-        let modified = modified + Duration::from_nanos(file.version.tag.as_ref().map_or(0, digest));
+        let modified = file.version.modified + Duration::from_nanos(file.version.tag.as_ref().map_or(0, digest));
         Entry {
             key: (host, file.real_name.as_ref().unwrap_or(&file.version.name).clone()),
             table: table.to_owned(),
             bytes: file.version.bytes.into(),
-            modified_ns: modified.as_nanos().min(i64::MAX as u128) as i128,
+            modified_ns: nanoseconds(modified),
         }
     }
 
@@ -298,6 +328,10 @@ impl Entry {
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
             .hint(format!("To load it all the same, delete its row from {log}.")))
     }
+}
+
+fn nanoseconds(time: SystemTime) -> i128 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos().min(i64::MAX as u128) as i128
 }
 
 pub(super) fn quoted(name: &QualifiedName) -> String {

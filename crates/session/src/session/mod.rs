@@ -18,6 +18,7 @@ mod error_logs;
 mod execute;
 mod explain;
 mod external;
+mod file_aliases;
 mod file_log;
 mod keys;
 mod reorganize;
