@@ -92,6 +92,7 @@ pub fn fields(query: &Query) -> Fields {
             ty: column.ty,
             origin: origin(column.id),
             row_type: query.columns.row_types.get(&column.id).copied(),
+            modifier: query.columns.modifier(*column),
         })
         .collect()
 }
@@ -292,7 +293,9 @@ impl Dispatch {
         let Some(system) = &self.context.system else { return Ok(()) };
         let mut functions = HashSet::new();
         let mut note = |part: &Expr| {
-            if let Expr::SystemFunctionCall { function, .. } = part {
+            if let Expr::SystemFunctionCall { function, .. } = part
+                && !part.is_stand_in()
+            {
                 functions.insert(function.id);
             }
         };

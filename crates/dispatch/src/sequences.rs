@@ -9,6 +9,7 @@ use leader::{CounterOperation, SequenceRef};
 use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
 use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::read_view::ReadView;
 
@@ -37,6 +38,8 @@ struct Served {
     /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
     /// overtake each other, which would leave `currval` with a value that was not the last.
     turn: tokio::sync::Mutex<()>,
+    /// A request that still waited for a sequence's lock would keep its transaction from ending.
+    ended: CancellationToken,
 }
 
 /// A query is served until this is dropped.
@@ -44,7 +47,7 @@ pub(crate) struct Service<'a>(&'a SequenceServer, QueryId);
 
 impl Drop for Service<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1.number());
+        self.0.0.lock().remove(&self.1.number()).inspect(|served| served.ended.cancel());
     }
 }
 
@@ -55,14 +58,21 @@ impl SequenceServer {
         network.handle(move |UseSequence { query, sequence, operation }| {
             let served = shared.0.lock().get(&query.number()).cloned();
             async move {
-                served.ok_or_else(|| SqlError::interrupted("the query has ended"))?.answer(sequence, operation).await
+                let has_ended = || SqlError::interrupted("the query has ended");
+                let served = served.ok_or_else(has_ended)?;
+                served.ended.run_until_cancelled(served.answer(sequence, operation)).await.ok_or_else(has_ended)?
             }
         });
         server
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        let served = Served { view: view.clone(), user: user.clone(), turn: Default::default() };
+        let served = Served {
+            view: view.clone(),
+            user: user.clone(),
+            turn: Default::default(),
+            ended: CancellationToken::new(),
+        };
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
     }
@@ -157,12 +167,25 @@ impl Served {
     }
 
     async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
+        self.view.leader.use_sequence(self.view.name_of(sequence), operation, self.view.txn).await
+    }
+}
+
+impl ReadView {
+    fn name_of(&self, sequence: &Arc<Sequence>) -> SequenceRef {
         let defines_it = |change: &CatalogChange| match change {
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.id() == sequence.id,
             _ => false,
         };
-        let is_own = self.view.work.catalog.iter().any(defines_it);
-        let named = if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) };
-        self.view.leader.use_sequence(named, operation).await
+        let is_own = self.work.catalog.iter().any(defines_it);
+        if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) }
+    }
+
+    /// Starts the counter of `new`, which is about to replace `old`, where that of `old` stands. The transaction has
+    /// locked the sequence, so nobody else moves either.
+    pub async fn continue_sequence(&self, old: &Arc<Sequence>, new: &Arc<Sequence>) -> Result<()> {
+        let (_, position) = self.leader.use_sequence(self.name_of(old), CounterOperation::Read, self.txn).await?;
+        let new = SequenceRef::Own(new.clone());
+        self.leader.use_sequence(new, CounterOperation::Set(position), self.txn).await.map(drop)
     }
 }

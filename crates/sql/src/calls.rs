@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::Expr;
 use model::ObjectId;
 
-use crate::invocation::{CallResult, Invocation};
+use crate::invocation::{CallResult, EarlierEffect, Invocation};
 use crate::variables::Variables;
 
 #[derive(Default)]
@@ -24,9 +24,16 @@ pub(crate) struct Calls {
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
+    /// The names of all the functions that it calls, without their schemas.
+    pub names: HashSet<String>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
+    /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
+    pub effects: usize,
+    pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// Whether a definition is being bound, or a view that it reads. No call is made then.
+    pub are_only_defined: bool,
     pub has_any: bool,
 }

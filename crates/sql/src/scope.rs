@@ -136,7 +136,8 @@ pub(crate) struct Level {
     pub clause: Clause,
     /// The clause that holds the aggregate whose arguments are being bound.
     pub around_aggregate: Option<Clause>,
-    /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
+    /// Equal subqueries are bound to different columns, as are equal volatile aggregates. So an output that has one is
+    /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
@@ -154,6 +155,8 @@ pub(crate) struct Level {
     pub window_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
+    /// Whether one of the sets is the result of a user's function.
+    pub has_users_set: bool,
     /// The markers that whole rows need, which are added to the plan of FROM once all its uses are known.
     pub presences: Vec<Presence>,
 }

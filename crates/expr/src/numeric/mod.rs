@@ -3,11 +3,13 @@
 //! Each operation first tries 128 bits and goes to 256 only if those overflow.
 //!
 //! Invariant: a sum or product is exact or is an error, unless a quotient went into it. Then it may be rounded, but
-//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`].
+//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`]. The callers look for an
+//! [`underflow`].
 
 pub(crate) mod digits;
 mod shortcuts;
 pub(crate) mod transcendental;
+pub(crate) mod underflow;
 
 use std::cmp::Ordering;
 
@@ -39,10 +41,18 @@ fn wide_pow10(exponent: u32) -> Option<i256> {
     Some(i256::from_i128(pow10(low)) * i256::from_i128(*high))
 }
 
+/// Marks the errors that come of having only 38 digits, which PostgreSQL would not raise.
+pub const LIMIT_HINT: &str = "A numeric holds 38 digits. Round the inputs, or cast them to double precision.";
+
 #[cold]
-pub(crate) fn overflow() -> SqlError {
+pub fn overflow() -> SqlError {
+    plain_overflow().hint(LIMIT_HINT)
+}
+
+/// For a value that does not fit the type that was asked for, as it would not in PostgreSQL.
+#[cold]
+fn plain_overflow() -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
-        .hint("A numeric holds 38 digits. Round the inputs, or cast them to double precision.")
 }
 
 #[cold]

@@ -1,11 +1,13 @@
 //! Primary, unique and foreign keys.
 //!
 //! A unique key is *enforced* if rows that are equal in it lie on one segment: it includes the distribution key, or the
-//! table is replicated. Any other key, and every foreign key, is a *hint*, which the catalogs show and nothing else uses.
+//! table is replicated. Any other key, and every foreign key, is a *hint*, which forbids no row and changes no query.
 //!
 //! Invariant: no committed state of a table has two rows that are equal in an enforced key.
 
-use super::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
+use std::sync::Arc;
+
+use super::{Catalog, CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
 use crate::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 /// What makes an [`Index`] unique.
@@ -42,6 +44,10 @@ pub struct ForeignKey {
     pub table: ObjectId,
     pub referenced: Vec<ColumnNumber>,
     pub options: ForeignKeyOptions,
+    /// The columns of `ON DELETE SET NULL (...)` or `SET DEFAULT (...)`. None means all of `columns`.
+    pub set_on_delete: Vec<ColumnNumber>,
+    /// NOT VALID. Nothing is checked either way, but a dump must say so, or PostgreSQL would check the rows.
+    pub is_unvalidated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,6 +73,11 @@ impl ReferentialAction {
     /// As PostgreSQL's grammar and catalog abbreviate it.
     pub fn letter(self) -> char {
         ['a', 'r', 'c', 'n', 'd'][self as usize]
+    }
+
+    /// Whether it changes the rows that refer to a key. The others only forbid.
+    pub fn changes_rows(self) -> bool {
+        !matches!(self, Self::NoAction | Self::Restrict)
     }
 
     pub fn sql(self) -> &'static str {
@@ -182,6 +193,11 @@ impl Table {
         self.keys().find(|index| index.is_primary())
     }
 
+    /// The primary key, if a grouping by it may show the other columns. A hint proves nothing.
+    pub fn determining_key(&self) -> Option<&Index> {
+        self.primary_key().filter(|key| self.enforces(key) && key.timing() == Timing::Immediate)
+    }
+
     /// What a transaction locks from its last check of this table's keys until it has committed.
     pub fn key_lock(&self) -> Option<ObjectId> {
         self.enforced_keys().next().map(|index| index.id)
@@ -194,8 +210,20 @@ impl Table {
     }
 }
 
+impl Catalog {
+    /// The foreign keys that may refer to rows of this table or partition, each with the table that has it.
+    pub fn foreign_keys_to(&self, id: ObjectId) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        let ancestors = self.ancestors(id);
+        let all = self.tables().flat_map(|table| table.foreign_keys.iter().map(move |foreign| (table, foreign)));
+        all.filter(move |(_, foreign)| {
+            foreign.table == id || ancestors.contains(&foreign.table) || self.ancestors(foreign.table).contains(&id)
+        })
+    }
+}
+
 impl Relation {
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
-        self.as_table().into_iter().flat_map(|table| table.constraints())
+        let of_partition = self.as_partition().into_iter().flat_map(|it| &it.checks).map(Constraint::Check);
+        self.as_table().into_iter().flat_map(|table| table.constraints()).chain(of_partition)
     }
 }

@@ -1,13 +1,14 @@
 //! What the binder may ask of a session.
 
 use dispatch::ReadView;
-use model::catalog::{Catalog, Privileges};
+use model::catalog::{Catalog, Drift, Privileges};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
 use super::Session;
 use crate::provisions::Supply;
 use crate::settings::{self, SERVER_VERSION};
+use crate::transaction::Transaction;
 use crate::xact_id;
 
 pub(crate) struct Environment<'a> {
@@ -20,6 +21,14 @@ pub(crate) struct Environment<'a> {
 impl sql::Environment for Environment<'_> {
     fn catalog(&self) -> &Catalog {
         &self.view.catalog
+    }
+
+    fn drift(&self) -> Option<&Drift> {
+        self.view.drift.as_deref()
+    }
+
+    fn is_restricted(&self) -> bool {
+        self.session.routines.scope.is_restricted
     }
 
     fn context(&self) -> &expr::Context {
@@ -72,6 +81,10 @@ impl sql::Environment for Environment<'_> {
 
     fn runs_calls(&self) -> bool {
         true
+    }
+
+    fn has_fixed_snapshot(&self) -> bool {
+        self.session.transaction.as_ref().is_some_and(Transaction::has_fixed_snapshot)
     }
 
     fn checks_function_bodies(&self) -> bool {

@@ -15,6 +15,7 @@ use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
 use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
+use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Savepoint;
 use crate::written::Written;
 
@@ -61,7 +62,10 @@ fn done(tag: &str) -> Result<Outcome> {
 }
 
 fn text_fields(names: &[&str]) -> Fields {
-    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None }).collect()
+    names
+        .iter()
+        .map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None, modifier: None })
+        .collect()
 }
 
 impl Session {
@@ -173,7 +177,7 @@ impl Session {
             Statement::Vacuum(tables) => {
                 self.refuse_in_block("VACUUM")?;
                 for table in tables {
-                    view.leader.compact(&table).await?;
+                    view.leader.compact(&table, self.advisory.holder()).await?;
                 }
                 done("VACUUM")
             }
@@ -197,7 +201,7 @@ impl Session {
             drop(view);
             self.commit().await?;
             for table in tables {
-                leader.cluster(table).await?;
+                leader.cluster(table, self.advisory.holder()).await?;
             }
         }
         done("CLUSTER")
@@ -208,19 +212,27 @@ impl Session {
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+    pub(super) async fn write(&mut self, write: Write, mut view: ReadView) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         self.change_catalog(&view, changes)?;
+        let may_miss_conflicts = !view.is_fresh && targets.iter().any(|target| !target.conflict_keys.is_empty());
+        if may_miss_conflicts {
+            view.later = Some(view.leader.snapshot().await?);
+        }
+        let before = targets.iter().any(|target| !target.orphans.is_empty()).then(|| view.clone());
+        let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
-        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && targets.iter().any(|it| !it.keys.is_empty());
+        let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(|it| !it.keys.is_empty());
+        dispatch.view.is_mirrored |= self.settings.mirrors_statements() && is_checked;
         let fields = fields(&dispatch.query);
         let (mut finished, drafts) = match dispatch.query.root.export().cloned() {
             Some(export) => {
                 let (finished, drafts) = Box::pin(self.export_from_segments(dispatch, export)).await?;
                 (finished, Some(drafts))
             }
-            None => (self.run_query(dispatch, &Delivery::Keep).await?, None),
+            None if may_see_keys => (self.run_query(dispatch, &Delivery::Keep).await?, None),
+            None => (self.run_query(dispatch, &Delivery::Keep).await.map_err(without_partition_key)?, None),
         };
         let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
         let (outcome, count) = if returning {
@@ -239,6 +251,12 @@ impl Session {
             self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
             if Box::pin(self.check_keys(target, &written, changed)).await? {
                 finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
+            }
+            if may_miss_conflicts {
+                Box::pin(self.check_unseen_conflicts(target, &written)).await?;
+            }
+            if let Some(before) = before.as_ref().filter(|_| !written.statements.is_empty()) {
+                Box::pin(self.check_orphans(target, before)).await?;
             }
         }
         if let Some(drafts) = drafts {
@@ -310,16 +328,22 @@ impl Session {
         if self.cursors.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
+        let assignments = Assignments::default();
         let rows = if hold {
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
             self.keep_rows(query, view).await?
         } else {
             self.require_block("DECLARE CURSOR")?;
-            self.start_query(query, view).await?
+            let sessions_own = std::mem::replace(&mut self.assignments, assignments.clone());
+            let rows = self.start_query(query, view).await;
+            self.assignments = sessions_own;
+            rows?
         };
         let _memory = self.memory.require(ENTRY_BYTES)?;
-        let held_since = hold.then_some(self.transactions_ended());
-        self.cursors.insert(name, Cursor { rows, _memory, held_since, savepoints_before: self.savepoints_made });
+        let held_since = hold.then_some(self.transactions_ended);
+        let savepoints_before = self.savepoints_made;
+        self.cursors
+            .insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
         done("DECLARE CURSOR")
     }
 
@@ -419,6 +443,7 @@ impl Session {
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+        self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);
     }
 
@@ -437,7 +462,14 @@ impl Session {
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
-        let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
+        let Cursor { rows: source, assignments, has_failed, .. } =
+            self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?;
+        if *has_failed {
+            let message = format!("portal \"{cursor}\" cannot be run");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .detail("An earlier FETCH failed, and may have lost some of its rows."));
+        }
+        self.fetching = Some(cursor);
         let wanted = rows.unwrap_or(u64::MAX);
         let mut count = 0;
         let mut spool = Spool::new(self.memory.clone());
@@ -449,6 +481,8 @@ impl Session {
                 spool.push(batch)?;
             }
         }
+        let assigned = std::mem::take(&mut *assignments.lock());
+        self.assignments.lock().extend(assigned);
         Ok(match skip {
             true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
             false => Outcome::Rows(Rows::finished(source.fields.clone(), spool), Tag::Counted("FETCH")),
@@ -548,6 +582,12 @@ impl Session {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
         }
     }
+}
+
+/// The segments quote the key of a row that fits no partition, and they know nothing of rights.
+fn without_partition_key(error: SqlError) -> SqlError {
+    let quotes_key = error.state == SqlState::CHECK_VIOLATION && error.message.starts_with("no partition of relation");
+    if quotes_key { SqlError::new(error.state, &error.message) } else { error }
 }
 
 fn no_such_cursor(name: &str) -> SqlError {

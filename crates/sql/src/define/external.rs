@@ -64,6 +64,10 @@ impl Binder<'_> {
             options: definition.options.clone(),
             rejects: definition.rejects.as_ref().map(|clause| self.external_rejects(&table, clause)).transpose()?,
         });
+        if let Some(rejects) = table.external.as_mut().and_then(|external| external.rejects.as_mut()) {
+            rejects.owns_log |=
+                definition.owns_log && rejects.log.is_some_and(|log| self.catalog.owns(self.user(), log));
+        }
         self.check_external(&table)?;
         self.create(table, create.distribution.as_ref(), Distribution::Random)?;
         Ok(self.defined(TAG))
@@ -102,7 +106,7 @@ impl Binder<'_> {
         let query = self.finish(Rows { plan: Logical::unit(), outputs: vec![(FUNCTION.to_owned(), answer)] })?;
         let Some(table) = found else { return Ok(Some(Statement::Query(query))) };
         self.as_reject_log(&table)?;
-        let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false)? else { return Ok(None) };
+        let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false, false)? else { return Ok(None) };
         let write = Write { verb: WriteVerb::Select, table, changes, query, returning: true, targets: Vec::new() };
         Ok(Some(Statement::Write(write)))
     }

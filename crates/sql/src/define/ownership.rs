@@ -24,6 +24,14 @@ impl Binder<'_> {
         self.give(relation, owner)
     }
 
+    /// As in Greenplum, they follow their table, if they were its former owner's.
+    pub(super) fn give_greenplum_partitions(&mut self, table: ObjectId, former: Option<RoleId>) -> Result<()> {
+        let Some(owner) = self.catalog.access(table).map(|access| access.owner) else { return Ok(()) };
+        let mut partitions = self.greenplum_partitions(table);
+        partitions.retain(|partition| self.is_owned_by(*partition, former.as_slice()));
+        partitions.into_iter().try_for_each(|partition| self.give(partition, owner))
+    }
+
     pub fn give_schema(&mut self, name: &str, to: &RoleName) -> Result<Statement> {
         let owner = self.role(to)?;
         let schema = self.schema(name)?;
@@ -59,11 +67,11 @@ impl Binder<'_> {
         let is_dropped = |relation: &&Relation| {
             self.is_owned_by(relation.id(), &roles) || cascade && schemas.contains(&relation.name().schema)
         };
-        self.drop_relations(self.catalog.relations().filter(is_dropped).map(Relation::id).collect(), cascade)?;
+        let relations = self.catalog.relations().filter(is_dropped).map(Relation::id);
         let routines = self.catalog.routines();
         let routines =
             routines.filter(|it| self.is_owned_by(it.id, &roles) || cascade && schemas.contains(&it.name.schema));
-        self.drop_routines(&routines.map(|routine| routine.id).collect(), cascade)?;
+        self.drop_relations(relations.chain(routines.map(|routine| routine.id)).collect(), cascade)?;
         self.drop_schemas(schemas, cascade)?;
 
         let revoke = Edit { verb: GrantVerb::Revoke, privileges: Privileges::all(), grantees: roles.clone() };

@@ -64,8 +64,8 @@ impl Binder<'_> {
                 }
                 (plan, source)
             }
-            ast::FromSource::Function { name, args, with_ordinality, definitions } => {
-                self.table_function(name, args, *with_ordinality, definitions, alias)?
+            ast::FromSource::Function { name, is_built_in, args, with_ordinality, definitions } => {
+                self.table_function(name, *is_built_in, args, *with_ordinality, definitions, alias)?
             }
             ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {
@@ -99,15 +99,18 @@ impl Binder<'_> {
     fn table_function(
         &mut self,
         name: &str,
+        is_built_in: bool,
         args: &[ast::Expr],
         with_ordinality: bool,
         definitions: &[(String, ast::TypeName)],
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
+        self.check_may_store_call(name, args.len())?;
         if !definitions.is_empty() || has_defined_columns(name) {
             return self.json_records(name, args, with_ordinality, definitions);
         }
         if !returns_set(name)
+            && !is_built_in
             && let Some(read) = self.user_table_function(name, args, with_ordinality, alias)?
         {
             return Ok(read);

@@ -3,21 +3,23 @@
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
 //! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
 
+mod earlier_effects;
 mod inline;
 mod interpreted;
 mod lookup;
 mod once;
 
-use expr::Expr;
+use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{DeclaredType, callee_of, column_types};
+pub use lookup::{callee_of, column_types};
 use model::catalog::Returns;
-use model::{Result, SqlError, SqlState};
+use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Clause, Field, Source};
+use crate::scalar::round_time;
+use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::syntax::ast;
 use crate::variables::NameConflict;
 use crate::{Parsed, Statement};
@@ -35,17 +37,22 @@ impl Binder<'_> {
         }
     }
 
+    /// Notes that a function of this name is called, and says whether a user has defined one.
+    fn may_be_users(&mut self, name: &str) -> Result<bool> {
+        self.calls.names.insert(name.rsplit('.').next().unwrap_or(name).to_owned());
+        Ok(!self.candidate_routines(name)?.is_empty())
+    }
+
     /// Binds a call in an expression, unless it is of a built-in function.
     pub fn user_function(&mut self, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
-        if self.candidate_routines(name)?.is_empty() {
+        if !self.may_be_users(name)? {
             return Ok(None);
         }
         let call = match self.resolve_call(name, args, false)? {
             lookup::Resolved::BuiltIn(value) => return Ok(Some(value)),
             lookup::Resolved::Routine(call) => call,
         };
-        let returns_row = matches!(call.callee.routine.returns, Returns::Row(_)) || call.callee.columns.len() > 1;
-        refuse(returns_row, "calling a function that returns rows of several columns outside FROM")?;
+        refuse(call.callee.returns_row(), "calling a function that returns rows of several columns outside FROM")?;
         if call.callee.routine.returns_set {
             return self.interpreted_set(call).map(Some);
         }
@@ -63,11 +70,12 @@ impl Binder<'_> {
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<Option<(Logical, Source)>> {
-        if self.candidate_routines(name)?.is_empty() {
+        if !self.may_be_users(name)? {
             return Ok(None);
         }
         let own_name = name.rsplit('.').next().unwrap_or(name);
         let value_name = alias.map_or(own_name, |alias| &alias.name);
+        let mut relation = None;
         let (plan, columns, mut names) = match self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))? {
             lookup::Resolved::BuiltIn(value) => {
                 let (plan, columns) =
@@ -75,21 +83,49 @@ impl Binder<'_> {
                 (plan, columns, vec![value_name.to_owned()])
             }
             lookup::Resolved::Routine(call) => {
+                if let Returns::Row(id) = call.callee.routine.returns {
+                    relation = Some(id);
+                }
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
-                let (plan, columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let row_type = call.callee.routine.row_type();
+                let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let plan = self.as_declared(plan, &mut columns, row_type)?;
                 (plan, columns, names)
             }
         };
+        let row = match relation {
+            _ if with_ordinality => WholeRow::Anonymous,
+            Some(id) => WholeRow::OfRelation(id),
+            None if names.len() == 1 => WholeRow::Scalar,
+            None => WholeRow::Anonymous,
+        };
         names.extend(with_ordinality.then(|| "ordinality".to_owned()));
         let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
-        Ok(Some((plan, Source { name: vec![own_name.to_owned()], ..Source::anonymous(fields) })))
+        Ok(Some((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) })))
+    }
+
+    /// The outputs of a function have no modifiers, unless they are a relation's columns.
+    fn as_declared(&mut self, plan: Logical, columns: &mut [Column], row_type: Option<ObjectId>) -> Result<Logical> {
+        columns.iter().for_each(|column| self.columns.set_modifier(*column, None));
+        let Some(relation) = row_type else { return Ok(plan) };
+        let mut rounded = Vec::new();
+        for (column, stored) in columns.iter_mut().zip(self.catalog.row_columns(relation)?.iter()) {
+            if stored.second_digits.is_some() {
+                let value = round_time((*column).into(), stored.second_digits)?;
+                *column = self.columns.add_like(*column);
+                rounded.push((*column, value));
+            }
+            self.columns.set_modifier(*column, Some((stored.ty, stored.second_digits)));
+        }
+        Ok(if rounded.is_empty() { plan } else { plan.extend(rounded) })
     }
 
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
         self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
-            let lookup::Resolved::Routine(call) = binder.resolve_call(&call.name, &call.args, true)? else {
+            let name = if call.is_built_in { &format!("pg_catalog.{}", call.name) } else { &call.name };
+            let lookup::Resolved::Routine(call) = binder.resolve_call(name, &call.args, true)? else {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };
@@ -97,7 +133,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The value of a name that is a column's, a variable's, or both.
+    /// The value of a name that is a column's, a variable's, or both. If it means a whole row, this finds no column.
     pub fn column_or_variable(&mut self, name: &[String]) -> Result<Expr> {
         let (last, qualifier) = name.split_last().expect("a name has a part");
         let variables = self.calls.variables.clone();
@@ -105,9 +141,12 @@ impl Binder<'_> {
             return self.column(qualifier, last).map(Expr::Column);
         };
         if variables.on_conflict != NameConflict::UseVariable {
+            let is_whole_row = qualifier.is_empty() && self.source(name).is_ok();
             match self.column(qualifier, last) {
-                Err(error) if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) => {}
-                Ok(_) if variables.on_conflict == NameConflict::Error => {
+                Err(error)
+                    if matches!(error.state, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE)
+                        && !is_whole_row => {}
+                column if variables.on_conflict == NameConflict::Error && (column.is_ok() || is_whole_row) => {
                     let message = format!("column reference \"{}\" is ambiguous", name.join("."));
                     return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)
                         .detail("It could refer to either a PL/pgSQL variable or a table column."));

@@ -6,6 +6,7 @@ mod comparison;
 mod function;
 mod json;
 mod literal;
+mod long_sum;
 mod naming;
 mod record;
 mod statistics;
@@ -92,8 +93,14 @@ impl Binder<'_> {
     }
 
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        if let ast::Expr::Literal(ast::Literal::Text(text)) = expr
+            && self.calls.inlining.is_empty()
+        {
+            self.prepared_literals.note(text, self.environment.context());
+        }
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
+        self.note_modifier(expr, &value);
         Ok(self.sharing_keys(expr, value))
     }
 
@@ -157,8 +164,8 @@ impl Binder<'_> {
             Node::Collate(operand, collation) => self.collate(operand, collation),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
-            Node::And(operands) => self.booleans("AND", operands).map(Expr::And),
-            Node::Or(operands) => self.booleans("OR", operands).map(Expr::Or),
+            Node::And(operands) => self.booleans("AND", operands).map(|parts| self.guard_branches(Expr::And(parts))),
+            Node::Or(operands) => self.booleans("OR", operands).map(|parts| self.guard_branches(Expr::Or(parts))),
             Node::Not(operand) => self.boolean("NOT", operand).map(not),
             Node::IsNull { operand, negated } => self.null_test(operand, *negated),
             Node::IsTruth { operand, value, negated } => self.truth_test(operand, *value, *negated),
@@ -254,6 +261,7 @@ impl Binder<'_> {
             None if let (ast::Expr::Row(_), ast::Expr::Row(_)) = (left, right) => {
                 Err(SqlError::unsupported(format!("the operator {operator} between rows")))
             }
+            None if operator == "/" => long_sum::divide_exactly(self.call(operator, [left, right])?),
             None => self.call(operator, [left, right]),
         }
     }

@@ -1,7 +1,7 @@
 //! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Interval, Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use super::function::{no_such_function, wrong_use};
@@ -157,12 +157,14 @@ impl Binder<'_> {
     pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
         let call = WindowCall { function, frame: over.frame.clone() };
         let column = self.columns.add(name, ty);
+        let alone = Window { partition_by: Vec::new(), order_by: Vec::new(), calls: vec![(column, call.clone())] };
+        let may_be_shared = self.may_share_call(alone.exprs());
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()
             .find(|window| window.partition_by == over.partition_by && window.order_by == over.order_by)
         {
-            Some(window) => match window.calls.iter().find(|(_, other)| *other == call) {
+            Some(window) => match window.calls.iter().find(|(_, other)| may_be_shared && *other == call) {
                 Some((existing, _)) => return Expr::Column(*existing),
                 None => window.calls.push((column, call)),
             },
@@ -270,6 +272,10 @@ impl Binder<'_> {
         let mut offset =
             self.without_variables(Clause::FrameOffset, offset, |offset| range_offset(key.expr.ty(), offset))?;
         let size = self.frame_offset(&offset, which)?;
+        // A time of day ignores an interval's days and months.
+        if let (Type::Time, &Value::Interval(Interval { micros, .. })) = (key.expr.ty(), &size) {
+            offset = Expr::Literal(Value::Interval(Interval { months: 0, days: 0, micros }), Type::Interval);
+        }
         let is_added = is_before == key.descending;
         let value = widened(key.expr.clone())?;
         let is_negative = expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?;
@@ -290,13 +296,15 @@ impl Binder<'_> {
         expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
     }
 
-    /// The value of an offset, which must be a constant. While describing, one that has parameters is NULL.
+    /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
-        match self.constant(offset)? {
+        match self.value_now(offset)? {
             None if offset.columns().is_empty() => Ok(Value::Null),
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.
-            Some(Value::Null) if self.is_describing() && self.calls.has_any => Ok(Value::Null),
+            Some(Value::Null) if !self.will_run() && self.calls.has_any => Ok(Value::Null),
+            // Or for one that is to be made before the statement is bound again.
+            Some(Value::Null) if self.calls.pending.is_some() => Ok(Value::Null),
             Some(Value::Null) => {
                 Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
             }
