@@ -124,6 +124,12 @@ impl Aggregate {
         Aggregate::new(function, vec![partial.into()], self.ty)
     }
 
+    /// Whether an argument that is too small to hold makes no difference beside the others.
+    pub fn hides_tiny_terms(&self) -> bool {
+        use AggregateFunction::*;
+        matches!(self.function, Sum | Max | Moments | PowerSums) || self.function == Count && !self.distinct
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.args.iter().chain(&self.filter).chain(self.order_by.iter().map(|key| &key.expr))
     }

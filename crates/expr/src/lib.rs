@@ -55,7 +55,7 @@ mod vector;
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::{Context, Sequences};
-pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
+pub use eval::{Evaluation, Evaluator, EvaluatorList, add_seen_columns, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};

@@ -1,13 +1,14 @@
 //! The operators that keep nothing from one batch to the next.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use expr::{Column, Context, Evaluator, EvaluatorList, Expr};
+use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result, Value};
+use model::{Batch, Result, Type, Value};
 use plan::physical::Node;
 
 use crate::rowset::columns::{ids, position, positions};
@@ -89,7 +90,13 @@ enum Made {
     Computed(usize),
 }
 
-pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn project(
+    node: &Node,
+    exprs: &[(Column, Expr)],
+    seen_numerics: &HashSet<ColumnId>,
+    context: &Context,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
     let mut is_passed = vec![false; available.len()];
     let mut computed = Vec::new();
@@ -105,7 +112,15 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
         Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
-    let computed = EvaluatorList::new(&computed, &available, context)?;
+    let mut computed = EvaluatorList::new(&computed, &available, context)?;
+    for (column, made) in node.columns.iter().zip(&columns) {
+        if let Made::Computed(position) = made
+            && column.ty == Type::Numeric
+            && !seen_numerics.contains(&column.id)
+        {
+            computed.let_underflow(*position);
+        }
+    }
     Ok(evaluate_all(input, move |batch| {
         let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();

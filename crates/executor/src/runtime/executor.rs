@@ -111,6 +111,7 @@ impl Executor {
             sleep,
             tuning,
             loading,
+            seen_numerics: super::seen_numerics::seen_numerics(&plan.root),
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             partitioned_motions,

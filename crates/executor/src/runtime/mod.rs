@@ -20,4 +20,5 @@ mod reencode;
 mod rounds;
 mod run;
 mod scan_hints;
+mod seen_numerics;
 pub mod sequences;

@@ -83,7 +83,7 @@ impl Run {
                 Ok(workers)
             }
             Operator::Filter(predicate) => rowwise::filter(node, predicate, context, input(0)?),
-            Operator::Project(exprs) => rowwise::project(node, exprs, context, input(0)?),
+            Operator::Project(exprs) => rowwise::project(node, exprs, &self.local.seen_numerics, context, input(0)?),
             Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };

@@ -26,6 +26,8 @@ pub struct SiteContext {
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
     pub loading: HashSet<NodeId>,
+    /// The numeric columns whose digits reach the client or a table.
+    pub seen_numerics: HashSet<expr::ColumnId>,
     /// The motions on either side of a COPY's parsers, if it does not matter which segments parse.
     pub around_parsers: HashSet<NodeId>,
     /// The motions whose readers gain nothing by seeing some rows early.

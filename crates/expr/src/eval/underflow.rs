@@ -1,65 +1,68 @@
 //! Finds the numerics whose far places cannot be seen, and lets those [underflow](crate::numeric::underflow).
 //!
-//! `round(avg(z_score), 4)` and `1 / (1 + exp(-x))` have PostgreSQL's value even if a part of them is too small to hold.
+//! `round(avg(z_score), 4)`, `exp(-x) < 0.01` and `sum(amount * exp(-age))` have PostgreSQL's value even if a part of
+//! them is too small to hold. Such a part goes on as a faint value, and fails only where its lost digits would show.
+
+use std::collections::HashSet;
 
 use model::{Type, Value};
 
 use super::{Kind, Node};
-use crate::{Expr, Meaning};
+use crate::{ColumnId, Expr, Meaning};
 
 /// What is lost in an underflow lies 16 places beyond these.
 const MOST_PLACES_SEEN: u8 = 22;
-/// A factor with so many digits before its point still leaves that loss out of sight.
-const MOST_FACTOR_DIGITS: u8 = 6;
 
-/// Whether the expression shows no more than the first places of its operands.
+/// Whether the expression shows no more than the first places of its operands, or else notices that they are faint.
 pub(super) fn hides_far_places(expr: &Expr) -> bool {
     match expr {
         Expr::Cast { to: Type::Decimal { scale, .. }, .. } => *scale <= MOST_PLACES_SEEN,
         Expr::Cast { to, .. } => to.is_integer(),
-        Expr::Call { name, ty: Type::Decimal { .. }, .. } => matches!(&**name, "round" | "trunc"),
-        Expr::Call { args, ty: Type::Numeric, .. } => {
-            expr.meaning() == Some(Meaning::NumericSum) && args.iter().any(outweighs_tiny)
-        }
+        Expr::Compare(..) | Expr::IsNull(_) => true,
+        Expr::Call { name, args, ty } => match (&**name, ty) {
+            ("round" | "trunc", Type::Decimal { .. }) | ("scale" | "(power_sums)" | "(moments)", _) => true,
+            ("to_char", _) => args.last().is_some_and(is_template_without_exponent),
+            (_, Type::Numeric) => matches!(expr.meaning(), Some(Meaning::NumericSum | Meaning::Extreme)),
+            _ => false,
+        },
         _ => false,
     }
 }
 
-/// Whether it is a short constant such as 1 or 0.05, and not zero.
-fn outweighs_tiny(expr: &Expr) -> bool {
-    matches!(expr, Expr::Literal(Value::Int(units), Type::Decimal { precision: ..=3, .. }) if *units != 0)
+fn is_template_without_exponent(template: &Expr) -> bool {
+    matches!(template, Expr::Literal(Value::Text(text), _) if !text.to_lowercase().contains("eeee"))
 }
 
-fn is_small_factor(ty: Type) -> bool {
-    matches!(ty, Type::Decimal { precision, scale } if precision.saturating_sub(scale) <= MOST_FACTOR_DIGITS)
+/// Adds the numeric columns whose far places are seen if the expression's are.
+pub fn add_seen_columns(expr: &Expr, seen: &mut HashSet<ColumnId>) {
+    match expr {
+        Expr::Column(column) => seen.extend((column.ty == Type::Numeric).then_some(column.id)),
+        _ if hides_far_places(expr) => {}
+        _ => expr.children().into_iter().for_each(|operand| add_seen_columns(operand, seen)),
+    }
 }
 
 impl Node {
     pub(super) fn let_operands_underflow(&mut self) {
-        if let Kind::Call(_, operands) = &mut self.kind {
-            operands.iter_mut().for_each(Node::let_underflow);
+        match &mut self.kind {
+            Kind::Call(_, operands) => operands.iter_mut().for_each(Node::let_underflow),
+            Kind::Compare(_, sides) => sides.iter_mut().for_each(Node::let_underflow),
+            Kind::IsNull(operand) => operand.let_underflow(),
+            _ => {}
         }
     }
 
-    fn let_underflow(&mut self) {
-        if self.ty != Type::Numeric {
+    pub(super) fn let_underflow(&mut self) {
+        let is_cast = matches!(&self.kind, Kind::Call(call, _) if call.is_cast());
+        if !(self.ty == Type::Numeric || self.ty == Type::Float8 && is_cast) {
             return;
         }
-        // Another occurrence may be in full view.
-        self.shared_as = None;
+        self.shared_as = self.shared_as.map(|number| number | 1);
         match &mut self.kind {
+            Kind::Call(call, _) if call.may_underflow => {}
             Kind::Call(call, operands) => {
-                if std::mem::replace(&mut call.may_underflow, true) {
-                    return;
-                }
-                let keeps_them_hidden = match call.overload.meaning {
-                    Some(Meaning::NumericSum | Meaning::NumericWithSign | Meaning::Extreme) => true,
-                    Some(Meaning::NumericProduct) => operands.iter().any(|operand| is_small_factor(operand.ty)),
-                    _ => false,
-                };
-                if keeps_them_hidden {
-                    operands.iter_mut().for_each(Node::let_underflow);
-                }
+                call.may_underflow = true;
+                operands.iter_mut().for_each(Node::let_underflow);
             }
             Kind::Case(branches, otherwise) => {
                 branches.iter_mut().for_each(|(_, then)| then.let_underflow());
@@ -68,5 +71,9 @@ impl Node {
             Kind::Coalesce(operands) => operands.iter_mut().for_each(Node::let_underflow),
             _ => {}
         }
+    }
+
+    pub(super) fn is_computed_numeric(&self) -> bool {
+        self.ty == Type::Numeric && matches!(&self.kind, Kind::Call(call, _) if !call.is_cast())
     }
 }

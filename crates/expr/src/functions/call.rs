@@ -9,7 +9,7 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
-use super::{Definition, Overload};
+use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
@@ -67,13 +67,34 @@ impl Call {
         Self { overload, argument_types, ty, clock, may_underflow: false, is_literal, compiled: OnceLock::new() }
     }
 
-    /// Fails if the result has lost its digits for being so small, and that could be seen.
+    pub fn is_cast(&self) -> bool {
+        self.overload.names.is_empty()
+    }
+
+    /// Fails if the result has lost its digits for being so small, and that could be seen. If it could not, the result
+    /// still keeps its `sign`.
     #[inline]
-    pub fn check_underflow(&self, result: Numeric, is_exact: impl FnOnce() -> bool) -> Result<Numeric> {
-        if underflow::is_tiny(result) && !self.may_underflow && !is_exact() {
-            return Err(underflow::error());
+    pub fn check_underflow(&self, result: Numeric, sign: i128, is_exact: impl FnOnce() -> bool) -> Result<Numeric> {
+        if !underflow::is_tiny(result) || self.may_underflow && result.mantissa != 0 || is_exact() {
+            return Ok(result);
         }
-        Ok(result)
+        if self.may_underflow { Ok(Numeric { mantissa: sign, ..result }) } else { Err(underflow::error()) }
+    }
+
+    /// Fails if the operands may have underflowed, and the call would bring what they lost into view.
+    #[inline]
+    pub fn check_magnifying(&self, magnifies: impl FnOnce() -> bool) -> Result<()> {
+        if self.may_underflow && magnifies() { Err(underflow::error()) } else { Ok(()) }
+    }
+
+    /// The operands of a sum or an extreme may underflow, provided that something outweighs them.
+    fn check_outweighed(&self, args: &[Datum], result: &Datum) -> Result<()> {
+        let is_sum_or_extreme = matches!(self.overload.meaning, Some(Meaning::NumericSum | Meaning::Extreme));
+        if self.ty != Type::Numeric || self.may_underflow || !is_sum_or_extreme {
+            return Ok(());
+        }
+        let results = View::new(result.array(), self.ty, result.is_scalar());
+        underflow::check_not_both_faint(&results, &self.views(args), result.array().len())
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
@@ -82,7 +103,9 @@ impl Call {
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
             compiled.lock().take();
         }
-        result
+        let result = result?;
+        self.check_outweighed(args, &result)?;
+        Ok(result)
     }
 
     fn apply_to_batch(&self, args: &[Datum], rows: usize) -> Result<Datum> {
@@ -131,8 +154,7 @@ impl Call {
     /// A result that does not fit its `Decimal` has too many digits for us alone, unless a cast asked for that type.
     #[cold]
     fn explain_misfit(&self, error: SqlError) -> SqlError {
-        let is_cast = self.overload.names.is_empty();
-        if matches!(self.ty, Type::Decimal { .. }) && !is_cast { error.hint(LIMIT_HINT) } else { error }
+        if matches!(self.ty, Type::Decimal { .. }) && !self.is_cast() { error.hint(LIMIT_HINT) } else { error }
     }
 
     pub fn views(&self, args: &[Datum]) -> Vec<View> {

@@ -93,13 +93,20 @@ pub const FUNCTIONS: &[Overload] = &[
 #[inline(always)]
 fn times(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
     let product = numeric::multiply(a, b)?;
-    call.check_underflow(product, || underflow::is_product(a, b, product))
+    call.check_magnifying(|| underflow::product_magnifies(a, b))?;
+    call.check_underflow(product, sign_of_product(a, b), || underflow::is_product(a, b, product))
 }
 
 #[inline]
 fn divide(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
     let quotient = numeric::divide(a, b)?;
-    call.check_underflow(quotient, || underflow::is_product(quotient, b, a))
+    call.check_magnifying(|| underflow::quotient_magnifies(a, b))?;
+    call.check_underflow(quotient, sign_of_product(a, b), || underflow::is_product(quotient, b, a))
+}
+
+#[inline(always)]
+fn sign_of_product(a: model::Numeric, b: model::Numeric) -> i128 {
+    if (a.mantissa < 0) == (b.mantissa < 0) { 1 } else { -1 }
 }
 
 /// A precision below the cap was derived to hold any result.
@@ -201,7 +208,10 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             quotient.map_or((i256::ZERO, true), |quotient| (quotient.pack(), false))
         })
     });
-    let narrow = |value: model::Numeric| Some((i64::try_from(value.mantissa).ok()?, value.scale));
+    let narrow = |value: model::Numeric| {
+        let mantissa = i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value))?;
+        Some((mantissa, value.scale))
+    };
     quotients.or_else(|| {
         by_pairs(call, args, |a, b| {
             let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));

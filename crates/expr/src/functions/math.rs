@@ -9,6 +9,7 @@ use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 use super::arithmetic::{checked, checked_float};
 use super::call::{Call, Row};
 use super::{Overload, function, ok};
+use crate::numeric::underflow::is_faint;
 use crate::numeric::{self, from_int, transcendental};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -49,7 +50,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("exp", &[Numeric], Numeric, |r| {
         // PostgreSQL has 1,000 places, so beyond those its result is zero too.
         let is_zero = || numeric::compare(r.numeric(0), from_int(-2304)).is_le();
-        ok(r.call.check_underflow(transcendental::exp(r.numeric(0))?, is_zero)?)
+        ok(r.call.check_underflow(transcendental::exp(r.numeric(0))?, 1, is_zero)?)
     }),
     function("ln", &[Numeric], Numeric, |r| logarithm(r, r.numeric(0), transcendental::ln(r.numeric(0))?)),
     function("log log10", &[Numeric], Numeric, |r| {
@@ -61,7 +62,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
         // A whole power has just the places that it has in PostgreSQL, however small it is.
         let is_as_short = || r.numeric(0).mantissa == 0 || r.numeric(1).trimmed().scale == 0;
-        ok(r.call.check_underflow(transcendental::power(r.numeric(0), r.numeric(1))?, is_as_short)?)
+        r.call.check_magnifying(|| is_faint(r.numeric(0)) && numeric::compare(r.numeric(1), from_int(1)).is_lt())?;
+        ok(r.call.check_underflow(transcendental::power(r.numeric(0), r.numeric(1))?, 1, is_as_short)?)
     }),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
@@ -99,7 +101,9 @@ pub const FUNCTIONS: &[Overload] = &[
 ];
 
 fn logarithm(r: Row, of: model::Numeric, result: model::Numeric) -> Result<Cell> {
-    ok(r.call.check_underflow(result, || numeric::compare(of, from_int(1)).is_eq())?)
+    r.call.check_magnifying(|| is_faint(of))?;
+    let from_one = numeric::compare(of, from_int(1));
+    ok(r.call.check_underflow(result, from_one as i128, || from_one.is_eq())?)
 }
 
 /// PostgreSQL calls the C library. Rust computes these by formulas of its own, which differ in the last digits.

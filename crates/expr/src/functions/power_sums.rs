@@ -109,7 +109,7 @@ fn spread(r: Row) -> Result<Cell> {
     // The root has a place more than is wanted, from which it is rounded.
     let (units, places) = if is_root { ((variance * ten_to(scale + 2)).sqrt(), scale + 1) } else { (variance, scale) };
     let result = rounded(&units, places, scale as i32)?;
-    ok(r.call.check_underflow(result, || units == ten_to(places - u32::from(result.scale)) * result.mantissa)?)
+    ok(r.call.check_underflow(result, 1, || units == ten_to(places - u32::from(result.scale)) * result.mantissa)?)
 }
 
 /// The places that PostgreSQL gives a quotient of positive numbers, as in [`crate::numeric::divide`].

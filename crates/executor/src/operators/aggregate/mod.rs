@@ -161,7 +161,11 @@ impl Call {
         }
         Ok(Self {
             signature,
-            argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
+            argument: aggregate
+                .args
+                .first()
+                .map(|argument| projection.add_argument(aggregate, &guarded(argument, filter)))
+                .transpose()?,
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
             distinct: false,
         })
