@@ -273,6 +273,10 @@ impl Statement {
         for (file, id) in files.iter_mut().zip(ids.iter()) {
             let Some(rows) = own.deleted.remove(id) else { continue };
             file.deleted.recent.push(rows);
+            // A later commit may have deleted the same rows, which must not count twice.
+            if own.read_at < Some(self.stamp.snapshot) {
+                file.deleted.recent = vec![RowSet::union(&file.deleted.recent, self.store.pages())?];
+            }
         }
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.

@@ -68,6 +68,16 @@ fn deletes_that_are_paged_out_still_conflict() {
 }
 
 #[test]
+fn a_row_that_two_transactions_deleted_counts_once_at_the_latest_snapshot() {
+    let folder = Folder::new();
+    folder.autocommit(|it| insert(it, &[1, 2, 3, 4]));
+    let mut txn = folder.begin();
+    folder.run(&mut txn, |it| delete(it, |row| row <= 2)).unwrap();
+    txn.snapshot = folder.autocommit(|it| delete(it, |row| row <= 2));
+    assert_eq!(folder.rows_seen_by(&txn), [3, 4]);
+}
+
+#[test]
 fn a_transaction_commits_just_the_statements_that_count_though_they_are_paged_out() {
     let folder = long_file();
     let mut txn = folder.begin();
