@@ -20,5 +20,4 @@ mod reencode;
 mod rounds;
 mod run;
 mod scan_hints;
-mod seen_numerics;
 pub mod sequences;

@@ -38,11 +38,12 @@ impl Run {
         }
         let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
+        let workers = workers.into_iter().map(|rows| self.local.seen_numerics.check(node, rows));
         let shares_state = node.operator.properties().shares_state;
         let guard = |rows| if shares_state { stream::sharing_state(rows) } else { rows };
         let reencoding = Reencoding::of(&self.local, node);
         let watch = |(worker, rows)| meter.watch(reencoding.apply(guard(rows), worker));
-        Ok(workers.into_iter().enumerate().map(watch).collect())
+        Ok(workers.enumerate().map(watch).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
@@ -83,7 +84,9 @@ impl Run {
                 Ok(workers)
             }
             Operator::Filter(predicate) => rowwise::filter(node, predicate, context, input(0)?),
-            Operator::Project(exprs) => rowwise::project(node, exprs, &self.local.seen_numerics, context, input(0)?),
+            Operator::Project(exprs) => {
+                rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, input(0)?)
+            }
             Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };

@@ -6,6 +6,7 @@
 //! Where those digits are seen, it is an error. Elsewhere the result goes on as a *faint* value: it is not zero, and has
 //! the right sign. An operation that would magnify a faint value, or has nothing else to show, fails in its turn.
 
+use arrow::array::Array;
 use model::{Numeric, Result, SqlError, SqlState, Type};
 use num_bigint::BigInt;
 
@@ -47,6 +48,12 @@ pub(crate) fn check_not_both_faint(first: &View, others: &[View], rows: usize) -
     let is_faint_at = |view: &View, row| !view.is_null(row) && is_faint(view.numeric(row));
     let is_lost = |row| is_faint_at(first, row) && others.iter().any(|other| is_faint_at(other, row));
     if (0..rows).any(is_lost) { Err(error()) } else { Ok(()) }
+}
+
+/// Fails if any of these numerics is faint.
+pub fn check_not_faint(values: &dyn Array) -> Result<()> {
+    let view = || View::new(values, Type::Numeric, false);
+    check_not_both_faint(&view(), &[view()], values.len())
 }
 
 /// Whether `a * b` is exactly `product`.
