@@ -11,9 +11,12 @@ use model::catalog::Catalog;
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::{Environment, Parameters, Parsed, Statement};
+use sql::{DeclaredType, Environment, Parameters, Parsed, Statement};
 
 use crate::runtime::{Notices, Runtime};
+
+/// Each field has its name, and the type that it keeps to in a record.
+pub(crate) type Row = Vec<(String, Value, Type, DeclaredType)>;
 
 /// The functions that ask about the session, and whose answers do not change within a statement.
 const SESSION_FUNCTIONS: [&str; 7] = [
@@ -76,13 +79,15 @@ impl Evaluator {
     }
 
     /// The one row of a query, or `None` if only a session can compute it.
-    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Vec<(String, Value, Type)>>> {
+    pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Row>> {
         let outcome = memory::refusable(|| {
             let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
                 return Ok(None);
             };
             let Some(values) = constant_row(&query, &self.context, self.tentative.is_none())? else { return Ok(None) };
-            Ok(Some(query.outputs.into_iter().zip(values).map(|((name, it), value)| (name, value, it.ty)).collect()))
+            let declared = |column: Column| DeclaredType::of_column(column.ty, query.columns.modifier(column));
+            let outputs = query.outputs.into_iter().zip(values);
+            Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
         });
         let Some(held) = &self.tentative else { return outcome };
         let notices = held.take();
@@ -127,6 +132,7 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
         Expr::Call { name, ty, .. } => {
             allows_volatile || !Expr::Call { name: name.clone(), args: Vec::new(), ty: *ty }.is_volatile()
         }
+        _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {
             let prepared = || context.system.as_ref()?.prepare(function.id).now_or_never()?.ok();

@@ -1,12 +1,13 @@
 //! What the formulas read: the users' objects and the system's, as one collection.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 
 use model::catalog::{
-    Catalog, Constraint, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+    Catalog, Constraint, Identity, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
 };
-use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::extents::{Extent, Extents};
 use crate::listing::SCHEMAS;
@@ -35,6 +36,8 @@ pub struct Snapshot {
     constrained: OnceLock<HashMap<ObjectId, ObjectId>>,
     /// The same for each index.
     indexed: OnceLock<HashMap<ObjectId, ObjectId>>,
+    /// The tables at either end of a foreign key.
+    linked: OnceLock<HashSet<ObjectId>>,
 }
 
 impl Snapshot {
@@ -46,6 +49,7 @@ impl Snapshot {
             extents: OnceLock::new(),
             constrained: OnceLock::new(),
             indexed: OnceLock::new(),
+            linked: OnceLock::new(),
         }
     }
 
@@ -85,6 +89,15 @@ impl Snapshot {
         let tables = || constraints(self.catalog.relations()).map(|(table, it)| (it.id(), table.id())).collect();
         let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
         Some((table, table.constraints().find(|constraint| constraint.id() == id)?))
+    }
+
+    /// PostgreSQL keeps a foreign key by triggers at both of its ends, and tools look for one only where they see those.
+    pub(crate) fn has_triggers(&self, table: ObjectId) -> bool {
+        let ends = || {
+            let tables = self.catalog.tables();
+            tables.flat_map(|table| table.foreign_keys.iter().flat_map(|foreign| [table.id, foreign.table])).collect()
+        };
+        self.linked.get_or_init(ends).contains(&table)
     }
 
     /// Each has its table.
@@ -145,10 +158,29 @@ pub(crate) fn is_temp_schema(schema: &str) -> bool {
     schema.starts_with("pg_temp_")
 }
 
+/// Each relation's columns, as clients are shown them.
 pub(crate) fn columns<'a>(
     relations: impl Iterator<Item = &'a Relation>,
-) -> impl Iterator<Item = (&'a Relation, &'a TableColumn)> {
-    relations.flat_map(|relation| relation.columns().iter().map(move |column| (relation, column)))
+) -> impl Iterator<Item = (&'a Relation, Cow<'a, TableColumn>)> {
+    relations.flat_map(|relation| {
+        let columns: Vec<_> = match relation.attributes() {
+            Cow::Borrowed(columns) => columns.iter().map(Cow::Borrowed).collect(),
+            Cow::Owned(columns) => columns.into_iter().map(Cow::Owned).collect(),
+        };
+        columns.into_iter().map(move |column| (relation, column))
+    })
+}
+
+/// The sequence of an identity column that [`columns`] gave, and how it is generated.
+pub(crate) fn identity_of(relation: &Relation, shown: &TableColumn) -> Option<(ObjectId, Identity)> {
+    let table = relation.as_table().filter(|table| !table.sequences.is_empty())?;
+    table.identity(table.columns.iter().find(|column| column.name == shown.name)?.number)
+}
+
+/// The numbers that clients are shown for these columns.
+pub(crate) fn shown_numbers(snapshot: &Snapshot, relation: ObjectId, numbers: &[ColumnNumber]) -> Vec<ColumnNumber> {
+    let relation = snapshot.catalog.get(relation);
+    numbers.iter().map(|number| relation.map_or(*number, |relation| relation.attribute_number(*number))).collect()
 }
 
 pub(crate) fn constraints<'a>(

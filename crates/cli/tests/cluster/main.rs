@@ -1,14 +1,17 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
 mod backfill;
+mod catalog_limits;
 mod checkpoints;
 mod commands;
 mod coordinators;
 mod copies;
 mod damage;
+mod exports;
 mod failover;
 mod keys;
 mod layout;
+mod load_logs;
 mod loading;
 mod logins;
 mod many_segments;

@@ -1,5 +1,7 @@
 //! The statements that hold no others.
 
+use std::sync::Arc;
+
 use grammar::syntax_error;
 use model::catalog::{Language, Returns};
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -30,11 +32,15 @@ impl Interpreter<'_> {
             }
             Statement::Return(returned) => {
                 if let Some(returned) = returned {
-                    self.return_value(returned).await?;
+                    let row = self.returned_row(returned).await?;
+                    self.failed_return = self.return_converted(row).await.err();
                 }
                 return Ok(Flow::Return);
             }
-            Statement::ReturnNext(Some(returned)) => self.return_value(returned).await?,
+            Statement::ReturnNext(Some(returned)) => {
+                let row = self.returned_row(returned).await?;
+                self.return_converted(row).await?;
+            }
             Statement::ReturnNext(None) => self.return_outputs()?,
             Statement::ReturnQuery(source) => {
                 let cursor = self.open(source, u64::MAX).await?;
@@ -84,6 +90,7 @@ impl Interpreter<'_> {
                     None => self.open_bound(cursor).await?,
                 };
                 self.frame.slots[position].cursor = Some(rows);
+                self.frame.slots[position].subtransactions_before = self.subtransactions_begun;
             }
             Statement::Fetch { cursor, targets } => {
                 let rows = self.open_cursor(cursor)?.as_mut().expect("the cursor is open");
@@ -92,6 +99,10 @@ impl Interpreter<'_> {
                 self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
             }
             Statement::Close(cursor) => *self.open_cursor(cursor)? = None,
+            Statement::EndTransaction { .. } if self.loops_over_writes > 0 => {
+                let message = "cannot perform transaction commands inside a cursor loop that is not read-only";
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
             Statement::EndTransaction { commits } => {
                 self.host.end_transaction(*commits).await?;
                 self.frame.slots.iter_mut().for_each(|slot| slot.cursor = None);
@@ -128,19 +139,24 @@ impl Interpreter<'_> {
         self.assign(target, (expr::array_value(ty, &elements), ty)).await
     }
 
-    async fn return_value(&mut self, Returned { value, name }: &Returned) -> Result<()> {
+    async fn returned_row(&mut self, Returned { value, name }: &Returned) -> Result<Row> {
         let row = match name.as_ref().and_then(|name| self.frame.record(name)) {
             Some(record) => {
                 let fields = self.frame.variables.fields(record)?.iter().map(|(_, field)| literal_of(field));
-                fields.map(|(value, ty)| (String::new(), value, ty)).collect()
+                fields.map(|(value, ty)| (String::new(), value, ty, DeclaredType::plain(ty))).collect()
             }
             None => match (self.value(value).await?, self.callee.routine.returns) {
-                ((Value::Null, _), _) => return self.frame.return_row(vec![Value::Null; self.callee.columns.len()]),
+                ((Value::Null, _), _) => self
+                    .callee
+                    .columns
+                    .iter()
+                    .map(|(_, ty)| (String::new(), Value::Null, *ty, DeclaredType::plain(*ty)))
+                    .collect(),
                 (_, Returns::Row(_)) => return Err(SqlError::unsupported("returning a row that is not in a variable")),
-                ((value, ty), _) => vec![(String::new(), value, ty)],
+                ((value, ty), _) => vec![(String::new(), value, ty, DeclaredType::plain(ty))],
             },
         };
-        self.return_converted(row).await
+        Ok(row)
     }
 
     async fn return_rows(&mut self, mut cursor: Cursor, most: usize) -> Result<()> {
@@ -149,6 +165,9 @@ impl Interpreter<'_> {
         let has_same_types = cursor.columns.iter().map(|(_, ty)| ty.oid()).eq(columns.iter().map(|(_, ty)| ty.oid()));
         if !has_same_types && self.callee.routine.language == Language::PlPgSql {
             return Err(wrong_structure());
+        }
+        if matches!(cursor.columns[..], [(_, Type::Record(_))]) && self.callee.returns_row() {
+            return Err(SqlError::unsupported("returning a row as one value from a function that is not inlined"));
         }
         for _ in 0..most {
             let Some(row) = cursor.next().await? else { break };
@@ -162,7 +181,7 @@ impl Interpreter<'_> {
             return Err(wrong_structure());
         }
         let evaluator = self.evaluator().await?;
-        let converted = |((_, value, from), (_, to)): ((String, Value, Type), &(String, Type))| {
+        let converted = |((_, value, from, _), (_, to)): ((String, Value, Type, _), &(String, Type))| {
             convert((value, from), DeclaredType::plain(*to), &evaluator.context)
         };
         self.frame.return_row(row.into_iter().zip(&self.callee.columns).map(converted).collect::<Result<_>>()?)
@@ -223,9 +242,15 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn open_bound(&mut self, cursor: &Name) -> Result<Cursor> {
-        let query = self.frame.slots[self.frame.find(cursor)?.0].query.clone();
+        let (position, _) = self.frame.find(cursor)?;
+        let query = self.frame.slots[position].query.clone();
         let query = query.ok_or_else(|| syntax_error(format!("\"{}\" is not a bound cursor", cursor.join("."))))?;
-        self.query(&query, u64::MAX).await
+        // Its query sees only the variables that were declared before it.
+        let all = self.frame.variables.clone();
+        Arc::make_mut(&mut self.frame.variables).list.truncate(position);
+        let rows = self.query(&query, u64::MAX).await;
+        self.frame.variables = all;
+        rows
     }
 
     fn open_cursor(&mut self, name: &Name) -> Result<&mut Option<Cursor>> {

@@ -1,10 +1,11 @@
 //! The path from a query string to a statement that is bound, locked and has its snapshot.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use dispatch::{Fields, ReadView, Rows};
+use dispatch::{ReadView, Rows};
 use memory::Reservation;
-use model::catalog::{Catalog, Relation, changed_meanwhile};
+use model::catalog::{CatalogChange, Relation, Volatility};
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
@@ -30,7 +31,23 @@ struct Called {
     /// As they were before the calls, which may have changed them.
     settings: Settings,
     locks: Vec<(ObjectId, LockMode)>,
+    /// What their arguments, and those that are not volatile, see.
+    view: ReadView,
+    /// Whether one may have had an effect, and so must not be made again.
+    is_final: bool,
     memory: Vec<Reservation>,
+}
+
+async fn continue_sequence(id: ObjectId, statement: &Statement, view: &ReadView) -> Result<()> {
+    let Statement::Define { changes, .. } = statement else { return Ok(()) };
+    for change in changes {
+        if let CatalogChange::Replace { old: Relation::Sequence(old), new: Relation::Sequence(new) } = change
+            && new.id == id
+        {
+            view.continue_sequence(old, new).await?;
+        }
+    }
+    Ok(())
 }
 
 impl Session {
@@ -46,7 +63,9 @@ impl Session {
 
     /// The protocol's Parse. The unnamed statement is replaced without complaint.
     pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
-        self.prepared.remove("");
+        if name.is_empty() {
+            self.prepared.remove(name);
+        }
         self.adopt_assignments().await?;
         let mut script = self.parse(sql).await?;
         if script.statements.len() > 1 {
@@ -64,6 +83,8 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
+        // As in PostgreSQL, the length or precision of a parameter's type means nothing.
+        let types = &Vec::from_iter(types.iter().map(|ty| ty.unconstrained()));
         let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
             None => (types.to_vec(), None),
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
@@ -74,6 +95,7 @@ impl Session {
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
+        let statement = statement.map(|parsed| parsed.prepared_in(&self.context));
         let names = fields.iter().flatten().map(|field| field.name.len() + size_of_val(field));
         let text = self.handle.activity().text.clone();
         let description = self
@@ -106,6 +128,7 @@ impl Session {
             },
         };
         self.bound_memory = None;
+        self.portal_view = None;
         outcome
     }
 
@@ -115,19 +138,23 @@ impl Session {
         parameters: &[(Value, Type)],
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
+        if parsed.creates_materialized_view() {
+            self.begin_statement(None)?;
+            let view = self.view_for(parsed).await?;
+            return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
+        }
         let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
         if let Statement::Execute { name, arguments } = statement {
             let prepared = self.prepared(&name)?;
             let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
             let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
             (statement, view) = self.resolve(parsed, &arguments).await?;
-            let shape =
-                |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
-            if prepared.fields.as_ref().map(shape) != self.fields_of(&statement).as_ref().map(shape) {
-                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
-            }
+            super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
         }
         match view {
+            Some(view) if let Some((owner, rest)) = statement.as_owner() => {
+                Box::pin(self.run_restricted(owner, &rest, view, client)).await
+            }
             Some(view) => self.run_on_tables(statement, view, client).await,
             None => self.run_on_session(statement).await,
         }
@@ -154,10 +181,14 @@ impl Session {
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
         let mut called: Option<Called> = None;
+        // Those that were held when the view was taken.
+        let mut locked: Option<HashSet<_>> = None;
         loop {
             let (mut bound, memory) = match self.bind_again(parsed, &mut called, &view, parameters, &provisions) {
                 (_, Some(shortage)) => {
                     provisions.fetch(shortage, self.open_transaction()).await?;
+                    // That may have begun the transaction, and once a call has been made no new view is taken.
+                    view.txn = self.open_transaction().id();
                     continue;
                 }
                 (bound, None) => bound?,
@@ -165,30 +196,64 @@ impl Session {
             self.routines.check_allows(&bound.statement)?;
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
+                if self.routines.scope.callers_view.is_some() {
+                    return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE in a function that is not volatile"));
+                }
                 self.open_transaction().check_may_lock_rows()?;
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
-            if called.as_ref().is_some_and(|called| called.locks != bound.locks) {
+            if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
             }
-            if needs_locks && called.is_none() {
+            let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
+            if needs_locks && !has_locks {
                 self.handle.activity().waits_for_lock = true;
-                self.lock(&bound.locks, &view).await?;
+                self.take_locks(&bound.locks).await?;
                 self.handle.activity().waits_for_lock = false;
+                locked.get_or_insert_default().extend(bound.locks.iter().copied());
+                if self.open_transaction().has_fixed_snapshot() {
+                    let parsed = called.as_ref().map_or(parsed, |called| &called.parsed);
+                    let binding = (parsed, Parameters::Values(parameters), &provisions);
+                    Box::pin(self.check_definitions_are_current(binding, &bound, &view)).await?;
+                }
                 let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
-                if bound_in != view.catalog {
+                // The results of calls are from before these locks, so the calls are made again.
+                if called.take().is_some() || bound_in != view.catalog {
                     continue;
                 }
             }
             if let Some(call) = bound.call {
                 let settings = self.settings.clone();
-                let first = || Called { parsed: parsed.clone(), settings, locks: bound.locks, memory: Vec::new() };
-                let called = called.get_or_insert_with(first);
-                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &view)).await?;
+                let called = called.get_or_insert_with(|| Called {
+                    parsed: parsed.clone(),
+                    settings,
+                    locks: Vec::new(),
+                    view: view.clone(),
+                    is_final: false,
+                    memory: Vec::new(),
+                });
+                called.locks = bound.locks;
+                called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
+                let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
+                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
-                view = Box::pin(self.view_after_call(&bound.statement, bound.has_volatile_reads, view)).await?;
+                view = Box::pin(self.view_after_call(
+                    &bound.statement,
+                    bound.has_volatile_reads,
+                    &bound.called_names,
+                    view,
+                ))
+                .await?;
+                // An inlined volatile function must read what the call has locked as it is now.
+                if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
+                    view = self.view_for(parsed).await?;
+                    called.view = view.clone();
+                }
                 continue;
+            }
+            if let Some(sequence) = bound.continued_sequence {
+                continue_sequence(sequence, &bound.statement, &view).await?;
             }
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
@@ -219,6 +284,8 @@ impl Session {
     pub(super) fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
         if self.transaction.is_none() {
+            // A procedure's transactions are all one statement to its client.
+            self.has_published &= self.routines.is_running();
             let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);
@@ -232,11 +299,16 @@ impl Session {
         if matches!(statement, Some(Statement::Rollback)) { Ok(()) } else { self.advisory.check_are_held() }
     }
 
-    async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+    pub(super) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+        if let Some(view) = self.portal_view.take() {
+            return Ok(view);
+        }
         if let Some(view) = &self.routines.scope.callers_view {
             return Ok(view.clone());
         }
         let view = self.open_transaction().view_for(statement).await?;
+        // The snapshot may have waited out an election.
+        self.advisory.check_are_held()?;
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
         let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
@@ -250,7 +322,7 @@ impl Session {
     }
 
     /// If there is a shortage, the result was made with placeholders.
-    fn bind(
+    pub(super) fn bind(
         &self,
         parsed: &Parsed,
         view: &ReadView,
@@ -284,6 +356,7 @@ impl Session {
             Statement::Write(sql::Write { verb: sql::WriteVerb::CopyOut, .. }) => return Ok(false),
             Statement::Write(write) => verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
+            Statement::Refresh { .. } => verb_name(&sql::WriteVerb::Refresh),
             Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
@@ -306,31 +379,6 @@ impl Session {
         for &(object, mode) in locks {
             if !writer.lock(object, mode, patience).await? {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
-            }
-        }
-        Ok(())
-    }
-
-    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
-        self.take_locks(locks).await?;
-        let transaction = &*self.open_transaction();
-        // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
-        if transaction.has_fixed_snapshot() {
-            let then = view.snapshot.catalog();
-            let now = transaction.leader.snapshot().await?;
-            let now = now.catalog();
-            let has_changed = |&(object, mode): &(ObjectId, LockMode)| match then.get(object) {
-                Some(relation) => now.get(object) != Some(relation),
-                // A schema, or an object that this transaction has made.
-                None => {
-                    let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);
-                    let dependents = |catalog| Catalog::relations(catalog).filter(names_it);
-                    then.access(object).is_some() != now.access(object).is_some()
-                        || mode == LockMode::Exclusive && dependents(then).ne(dependents(now))
-                }
-            };
-            if locks.iter().any(has_changed) {
-                return Err(changed_meanwhile());
             }
         }
         Ok(())

@@ -11,9 +11,7 @@ use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
 use super::{coerce_or, not_if};
 use crate::binder::Binder;
-use crate::deferred::Deferred;
 use crate::refusal::refuse;
-use crate::set_functions::natural_order;
 use crate::syntax::{ast, syntax_error};
 
 /// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.
@@ -51,13 +49,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn array_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
-        let (mut plan, columns) = self.subquery(query)?;
+        let (plan, columns) = self.subquery(query)?;
         let [column] = columns[..] else { return Err(syntax_error("subquery must return only one column")) };
-        let aggregate = array_agg(column.into(), false, natural_order(&mut plan))?;
+        let aggregate = array_agg(column.into(), false, Vec::new())?;
         let array = self.columns.add("array", aggregate.ty);
-        let plan = Box::new(plan.aggregate(Vec::new(), vec![(array, aggregate)]));
-        self.deferred.insert(array.id, Deferred::Subquery { kind: JoinKind::Single, plan });
-        Ok(Expr::Coalesce(vec![array.into(), expr::empty_array(array.ty)]))
+        let plan = plan.aggregate(Vec::new(), vec![(array, aggregate)]);
+        let value = self.defer_subquery(JoinKind::Single, plan, &[array]).remove(0);
+        Ok(Expr::Coalesce(vec![value, expr::empty_array(array.ty)]))
     }
 
     /// `t.a[1]`, `(record).field` and the like.
@@ -66,7 +64,11 @@ impl Binder<'_> {
         while let Some(step) = path.split_off_first() {
             let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
             value = match step {
-                ast::Access::Field(name) => self.field_of(value, name)?,
+                ast::Access::Field(name) => {
+                    self.record_row_type(step, &value);
+                    self.modifiers.of_field = self.modifier_of_field(&value, name);
+                    self.field_of(value, name)?
+                }
                 ast::Access::AllFields => return Err(SqlError::unsupported("expanding a row with .* in this place")),
                 _ if value.ty() == Type::Jsonb => self.json_subscript(value, step)?,
                 _ if has_more && value.ty().element().is_some() => {
@@ -130,7 +132,9 @@ impl Binder<'_> {
             (_, Some(Value::Bytes(bytes))) => {
                 let elements = expr::array_elements(&bytes, array.ty());
                 let elements: Vec<_> = match op {
-                    Some(_) if !is_membership => extremes(elements),
+                    Some(_) if !is_membership && !expr::needs_key(array.ty().element().unwrap_or(Type::Unknown)) => {
+                        extremes(elements)
+                    }
                     _ => elements.take(MAX_LISTED + 1).collect(),
                 };
                 if elements.len() > MAX_LISTED {
@@ -176,6 +180,7 @@ impl Binder<'_> {
 }
 
 /// The least, the greatest and a NULL, as far as there are any. For all but membership, they answer as the whole would.
+/// The elements' type must not need a key, since they are compared as they are held.
 fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
     let mut null = None;
     let known =
