@@ -2,7 +2,15 @@
 
 A quotient, product, power or logarithm kept 38 places, however few digits that left, so what was computed from it could be wrong in its first digit.
 
-An inexact result that has 38 places and fewer than 17 digits now fails with 22003 (`expr/src/numeric/underflow.rs`). That alone would refuse `round(avg(z_score), 4)` and `1 / (1 + exp(-x))`, which were right.
-So the evaluator lets a value underflow where its far places cannot be seen: under `round`, `trunc` or a cast, or in a sum with a short constant (`expr/src/eval/underflow.rs`).
+An inexact result that has 38 places and fewer than 17 digits now fails with 22003 (`expr/src/numeric/underflow.rs`), but only where its digits would reach the client or a table.
+A first version failed nearly everywhere, and an independent review found that it refused `sum(amount * exp(-age))`, `exp(-x) < 0.01` and a top ten by such a weight, which had been right.
 
-The tests are the reproduction and `long_numerics.sql`. No format changed. The cost is that a tiny value now fails even if it would have vanished later, as in `sum(exp(-x))` with `x` above 50, and that a rounded numeric is not shared with its other occurrences.
+So a value may underflow under a rounding, a cast, a comparison, a sum or a maximum (`expr/src/eval/underflow.rs`), even if that is in another operator (`executor/src/worker/seen_numerics.rs`).
+It then keeps its sign and is never zero. It still fails if it is a divisor, if its logarithm is taken, if it is multiplied by 1e16 or more, if it is compared with its like, or if a sum has nothing larger to show.
+
+The tests are the reproduction, `long_numerics.sql`, `decayed_weights.sql` and `sql/underflow.rs`. No format changed.
+
+**Cost.** A tiny value fails when it is stored in a table or a PL/pgSQL variable, or is given to `min` or `percentile_cont`, even if it would have been rounded away later.
+A sum that is shown fails if it and one of its terms are under 1e-22 and not zero, since a value does not tell whether it has underflowed.
+
+**Left.** Such values [tie in a rank](bug-numerics-too-small-to-hold-tie-in-a-rank.md), and the difference of two of them may be zero where it is not shown.

@@ -11,6 +11,8 @@ Combining statements and checking for conflicts now happen outside the store's l
 A log of 590 MiB then showed three more faults. A new mirror that was reading or writing its manifest was taken for stalled, so it now reports that as progress. A long checkpoint looked like a stuck disk, so it is flushed in steps.
 And the reader's first request had the log rewritten under it, which spoiled the read, and could do so every 10 s for ever. A long log is now rewritten only for a reader that starts over, and the more rarely the longer it is.
 
+An independent review found that a row then counted twice if both an open transaction and a later commit had deleted it, so that a scan could skip its file. Those two sets are now merged.
+
 **Tests.** The reproduction, and `storage/tests/store/paging.rs`. By hand: a folder that 220bd883 left with a log of 158 MiB opened in 1.3 s, with peaks of 72 MiB and the right rows.
 
 **Cost.** No format changed. A scan merges a file's recent deletes itself, where the listing once did so for all scans. A mirror hands each write set to a blocking thread. A record of over 1 MiB is encoded twice.

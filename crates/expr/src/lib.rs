@@ -62,7 +62,6 @@ pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures};
 pub use interest::{Interest, Wanted};
 pub use numeric::fit as fit_numeric;
-pub use numeric::underflow::check_not_faint;
 pub use record::record_heading;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
@@ -77,3 +76,4 @@ pub use typing::{
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};
+pub use vector::faint::check_not_faint;

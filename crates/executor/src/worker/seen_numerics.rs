@@ -34,17 +34,20 @@ impl SeenNumerics {
         }
         let chosen = self.chosen.clone();
         stream::map(rows, move |batch| {
-            chosen.iter().try_for_each(|&position| expr::check_not_faint(batch.column(position)))?;
+            if batch.rows() > 0 {
+                chosen.iter().try_for_each(|&position| expr::check_not_faint(batch.column(position)))?;
+            }
             Ok(batch)
         })
     }
 }
 
-/// The maxima and the keys of top-N sorts, if the plan has a power. Without one, a faint value is more likely to be what
+/// The maxima and the keys of sorts beneath a limit, if the plan has a power. Without one, a faint value is more likely to be what
 /// a difference has left.
 fn chosen_among_powers(root: &Node) -> HashSet<ColumnId> {
     let mut chosen = HashSet::new();
     let mut has_power = false;
+    let mut has_limit = false;
     root.visit(&mut |node| match &node.operator {
         Operator::Project(exprs) => has_power |= exprs.iter().any(|(_, expr)| has_numeric_power(expr)),
         Operator::Aggregate { aggregates, .. } => {
@@ -52,7 +55,8 @@ fn chosen_among_powers(root: &Node) -> HashSet<ColumnId> {
             let maxima = aggregates.iter().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Max);
             chosen.extend(maxima.map(|(column, _)| column.id));
         }
-        Operator::Sort { keys, limit: Some(_) } => {
+        Operator::Limit { .. } => has_limit = true,
+        Operator::Sort { keys, .. } if has_limit => {
             chosen.extend(keys.iter().filter_map(|key| Some(key.expr.as_column()?.id)));
         }
         _ => {}

@@ -33,8 +33,8 @@ use crate::context::Clock;
 use crate::functions::call::Call;
 use crate::functions::{self, cast};
 use crate::vector::cell::{View, check_size};
-use crate::vector::{Datum, all_or_none, comparison};
-use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce, numeric};
+use crate::vector::{Datum, all_or_none, comparison, faint};
+use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
 pub struct Evaluator(EvaluatorList);
@@ -228,7 +228,7 @@ impl Node {
                 let right = sides[1].evaluate(&input)?;
                 if sides.iter().any(Node::is_computed_numeric) {
                     let view = |side: &Datum| View::new(side.array(), Type::Numeric, side.is_scalar());
-                    numeric::underflow::check_not_both_faint(&view(&right), &[view(&left)], input.rows)?;
+                    faint::check_not_both_faint(&view(&right), &[view(&left)], input.rows)?;
                 }
                 Ok(comparison::compare(*op, &left, &right))
             }

@@ -15,8 +15,8 @@ use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
 use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
-use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
+use crate::vector::{Datum, faint};
 
 pub struct Call {
     pub overload: &'static Overload,
@@ -94,7 +94,7 @@ impl Call {
             return Ok(());
         }
         let results = View::new(result.array(), self.ty, result.is_scalar());
-        underflow::check_not_both_faint(&results, &self.views(args), result.array().len())
+        faint::check_not_both_faint(&results, &self.views(args), result.array().len())
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {

@@ -6,12 +6,10 @@
 //! Where those digits are seen, it is an error. Elsewhere the result goes on as a *faint* value: it is not zero, and has
 //! the right sign. An operation that would magnify a faint value, or has nothing else to show, fails in its turn.
 
-use arrow::array::Array;
-use model::{Numeric, Result, SqlError, SqlState, Type};
+use model::{Numeric, SqlError, SqlState, Type};
 use num_bigint::BigInt;
 
 use super::{LIMIT_HINT, QUOTIENT_DIGITS, digit_count, pow10};
-use crate::vector::cell::View;
 
 /// A factor with so many digits before its point still leaves what a faint value lacks beyond the 22nd place.
 const MOST_FACTOR_DIGITS: i32 = 16;
@@ -41,19 +39,6 @@ pub(crate) fn product_magnifies(a: Numeric, b: Numeric) -> bool {
 #[inline]
 pub(crate) fn quotient_magnifies(dividend: Numeric, divisor: Numeric) -> bool {
     is_faint(divisor) && dividend.mantissa != 0 || is_faint(dividend) && magnitude(divisor) < -MOST_FACTOR_DIGITS
-}
-
-/// Fails if in some row both `first` and one of the `others` are faint.
-pub(crate) fn check_not_both_faint(first: &View, others: &[View], rows: usize) -> Result<()> {
-    let is_faint_at = |view: &View, row| !view.is_null(row) && is_faint(view.numeric(row));
-    let is_lost = |row| is_faint_at(first, row) && others.iter().any(|other| is_faint_at(other, row));
-    if (0..rows).any(is_lost) { Err(error()) } else { Ok(()) }
-}
-
-/// Fails if any of these numerics is faint.
-pub fn check_not_faint(values: &dyn Array) -> Result<()> {
-    let view = || View::new(values, Type::Numeric, false);
-    check_not_both_faint(&view(), &[view()], values.len())
 }
 
 /// Whether `a * b` is exactly `product`.

@@ -3,6 +3,7 @@
 pub mod cell;
 pub mod comparison;
 mod datum;
+pub mod faint;
 pub mod loops;
 pub mod merge;
 

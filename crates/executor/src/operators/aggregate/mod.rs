@@ -156,7 +156,7 @@ impl Call {
         let filter = aggregate.filter.as_ref();
         let signature = Signature::of(aggregate);
         if aggregate.distinct && !aggregate.is_decomposable() {
-            let argument = Some(projection.add(&filtered(&aggregate.args[0], filter))?);
+            let argument = Some(projection.add_argument(aggregate, &filtered(&aggregate.args[0], filter))?);
             return Ok(Self { signature, argument, filter: None, distinct: true });
         }
         Ok(Self {

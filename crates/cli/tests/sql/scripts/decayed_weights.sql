@@ -1,0 +1,13 @@
+-- Most of these weights are too small for 38 places, which does no harm beside the others.
+CREATE TABLE visit AS SELECT g AS id, g % 50 AS customer, (g * 37.13 - 900)::numeric(12, 2) AS amount, g * 1.5::numeric AS age
+    FROM generate_series(1, 200) g;
+
+SELECT round(sum(exp(-age)), 20), round(avg(exp(-age)), 20), max(exp(-age)), round(stddev(exp(-age)), 10) FROM visit;
+SELECT round(sum(amount * exp(-age)) / sum(exp(-age)), 2), round(sum(amount * power(0.5, age / 2)) FILTER (WHERE id > 1), 2) FROM visit;
+SELECT count(*) FILTER (WHERE exp(-age) < 0.01), count(*) FILTER (WHERE exp(-age) > 0), count(exp(-age)) FROM visit;
+SELECT count(*) FROM visit WHERE amount * exp(-age) < 0 AND exp(-age) IS NOT NULL;
+SELECT id, greatest(exp(-age), 0.001), to_char(exp(-age), '0.0000'), round(amount * (1 - exp(-age)), 2) FROM visit WHERE id % 40 = 1 ORDER BY id;
+SELECT id, round(exp(-age) / sum(exp(-age)) OVER (), 6) FROM visit ORDER BY id;
+WITH weighted AS MATERIALIZED (SELECT id, exp(-age) AS weight FROM visit) SELECT id, round(weight, 4) FROM weighted ORDER BY id;
+SELECT id FROM visit ORDER BY exp(-age) DESC LIMIT 3;
+SELECT customer FROM visit GROUP BY customer ORDER BY sum(exp(-2 * age)) DESC LIMIT 3;
