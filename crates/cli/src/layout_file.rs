@@ -48,16 +48,15 @@ pub fn write_unconfirmed(dir: &Path, layout: &VersionedLayout) -> io::Result<()>
 
 /// Notes that a leader has this layout, or a later one.
 pub fn confirm(dir: &Path) -> io::Result<()> {
-    unless_absent(fs::remove_file(dir.join(CONFIRMED_FILE)))
+    // This is called every few seconds. Removing even an absent file waits for a frozen disk, and fails on a read-only one.
+    let earlier = dir.join(CONFIRMED_FILE);
+    if earlier.try_exists()? { fs::remove_file(earlier) } else { Ok(()) }
 }
 
 /// Goes back to the last layout that a leader had. None of the host's processes may be running.
 pub fn forget_unconfirmed(dir: &Path) -> io::Result<()> {
-    unless_absent(fs::rename(dir.join(CONFIRMED_FILE), dir.join(LAYOUT_FILE)))
-}
-
-fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    let earlier = dir.join(CONFIRMED_FILE);
+    if earlier.try_exists()? { fs::rename(earlier, dir.join(LAYOUT_FILE)) } else { Ok(()) }
 }
 
 fn replace(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
