@@ -4,7 +4,7 @@
 
 **Cause.** Only the primary that sorted knows where the rows went, and a reader is not inside the `WriteGate`.
 
-**Fix.** A switchover also waits until no snapshot is older than the segment's last sort. Background sorts rest meanwhile, for ten minutes in twenty, so that overlapping queries cannot hold it for ever.
+**Fix.** A switchover also waits until no snapshot is older than the segment's last sort. Background sorts rest meanwhile, for ten minutes in twenty, so that overlapping queries of under ten minutes cannot hold it for ever. Longer ones still can, while an ordered table keeps being written.
 
 **Tests.** The reproduction; `a_switchover_waits_for_the_snapshots_that_are_older_than_a_sort`.
 

@@ -227,13 +227,15 @@ impl Transaction {
                 catalog: changes.catalog.clone(),
                 digests,
             };
+            let command = Command::Commit(record);
+            let _room_in_log = leader.while_leading(async { Ok(leader.log.await_room_for(&command).await) }).await?;
             leader.refuse_if_log_has_lost_commits().await?;
             debug_assert!(
                 leader.open.0.lock().open.contains(&self.id.sequence),
                 "a transaction must still be open when its commit record is proposed"
             );
             self.is_in_doubt = true;
-            let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
+            let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![command]));
             let outcomes = match leader.while_leading(async { Ok(proposal.as_mut().await) }).await {
                 Ok(outcomes) => outcomes,
                 Err(_) => {

@@ -17,11 +17,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::format::entry_size;
-use super::{Applied, Entry, Raft};
+use super::{Applied, Entry};
 
 const MOST_DDL_BYTES: usize = 8 << 20;
 /// For a transaction that makes the catalog no larger, such as one that truncates many partitioned tables.
-const MOST_RECORD_BYTES: usize = 16 << 20;
+pub(super) const MOST_RECORD_BYTES: usize = 16 << 20;
 const BYTES_PER_STORAGE_ID: usize = 9;
 /// Room for some tens of thousands of tables, or for about sixty with ten years of daily partitions each.
 const MOST_CATALOG_BYTES: usize = 32 << 20;
@@ -37,7 +37,6 @@ const MOST_TEMPORARY_BYTES_A_ROLE: usize = 2 << 20;
 /// Small changes may pass a limit by one part in so many, so that a full catalog can still be administered.
 const HEADROOM_PARTS: usize = 32;
 const SMALL_CHANGE_BYTES: usize = 4 << 10;
-const LOG_BYTES_BETWEEN_SNAPSHOTS: usize = 8 << 20;
 /// Heartbeats share a connection with these messages.
 const APPEND_BYTES: usize = 1 << 20;
 
@@ -278,18 +277,4 @@ pub fn one_message_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Entry
         before < APPEND_BYTES
     };
     entries.take_while(has_room).cloned().collect()
-}
-
-/// openraft's own policy counts entries and not bytes. Returns when Raft stops.
-pub async fn purge_when_bulky(raft: Raft, mut applied: watch::Receiver<Arc<Applied>>) -> Option<()> {
-    let mut purged_at = 0;
-    loop {
-        purged_at =
-            applied.wait_for(|now| now.log_bytes > purged_at + LOG_BYTES_BETWEEN_SNAPSHOTS).await.ok()?.log_bytes;
-        let before = raft.wait(None).metrics(|_| true, "the last snapshot").await.ok()?.snapshot;
-        raft.trigger().snapshot().await.ok()?;
-        let is_made = |now: &openraft::RaftMetrics<_>| now.snapshot > before || now.snapshot == now.last_applied;
-        let covered = raft.wait(None).metrics(is_made, "a snapshot").await.ok()?.snapshot;
-        raft.trigger().purge_log(covered.map_or(0, |id| id.index)).await.ok()?;
-    }
 }

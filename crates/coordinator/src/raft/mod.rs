@@ -2,10 +2,11 @@
 //!
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
-//! `bounds` keeps the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
+//! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
 //! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 
+mod backlog;
 mod bounds;
 mod confirm;
 mod disk;
@@ -35,8 +36,9 @@ use model::directory::Directory;
 use model::{CommitNumber, CoordinatorId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{SemaphorePermit, SetOnce, watch};
 
+use self::backlog::Backlog;
 pub use self::bounds::Room;
 pub use self::confirm::{Attestation, Verdict};
 use self::disk::Disk;
@@ -156,9 +158,10 @@ impl Joining {
             raft.initialize(peers.config.coordinator_ids().collect::<BTreeSet<_>>()).await.map_err(io::Error::other)?;
         }
         running.set(raft.clone()).map_err(|_| io::Error::other("Raft was started twice"))?;
-        tokio::spawn(bounds::purge_when_bulky(raft.clone(), applied.clone()));
+        let backlog = Backlog::new();
+        tokio::spawn(backlog.clone().purge_when_bulky(raft.clone(), applied.clone()));
         tokio::spawn(election::time_elections(peers.clone(), raft.clone(), store.clone()));
-        Ok(ReplicatedLog { peers, store, raft, applied, continuity })
+        Ok(ReplicatedLog { peers, store, raft, backlog, applied, continuity })
     }
 }
 
@@ -183,6 +186,7 @@ pub struct ReplicatedLog {
     pub peers: Arc<Peers>,
     store: Store,
     raft: Raft,
+    backlog: Arc<Backlog>,
     pub applied: watch::Receiver<Arc<Applied>>,
     pub continuity: Continuity,
 }
@@ -217,6 +221,11 @@ impl ReplicatedLog {
     pub async fn hand_over_to(&self, standby: CoordinatorId) {
         // If Raft has stopped, `next_election` says so.
         let _ = self.raft.trigger().transfer_leader(standby).await;
+    }
+
+    /// Waits until the log has room for a command that may be large. The permit must be kept until it has been applied.
+    pub async fn await_room_for(&self, command: &Command) -> Option<SemaphorePermit<'_>> {
+        self.backlog.admit(model::codec::encoded_size(command), || self.applied.borrow().log_bytes).await
     }
 
     /// Appends one entry, and returns what each of its commands did. `None` means that `term` ended first, and that the
