@@ -61,6 +61,7 @@ impl Leader {
             is_in_doubt: false,
             may_have_sorted: false,
             has_started: false.into(),
+            last_release: Mutex::default(),
         }
     }
 
@@ -71,10 +72,6 @@ impl Leader {
         let sequences = self.open.0.lock();
         let has_ended = !sequences.open.contains(&txn.sequence);
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
-    }
-
-    pub fn open_transactions(&self) -> OpenTransactions {
-        self.open.note(self.term())
     }
 
     /// Whether another transaction is waiting for a lock that this one holds.
@@ -117,6 +114,8 @@ pub struct Transaction {
     pub(crate) may_have_sorted: bool,
     /// Whether it has been let past [`Transaction::wait_out_drain`].
     has_started: AtomicBool,
+    /// The number of the latest call of [`Transaction::release_locks_since`].
+    last_release: Mutex<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -156,6 +155,16 @@ impl Transaction {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
     }
 
+    /// Returns whether the lock was free.
+    pub fn try_lock(&self, object: Lockable, mode: LockMode) -> bool {
+        self.leader.locks.try_acquire(self.id, object, mode)
+    }
+
+    /// Keeps the advisory locks of its session from being given to another until this transaction has ended.
+    pub fn share_partners_locks(&self) {
+        self.leader.locks.share_partners_locks(self.id);
+    }
+
     /// Lets the search for deadlocks know that `other` is of the same session.
     pub fn pair_with(&self, other: TxnId) {
         self.leader.locks.pair(self.id, other);
@@ -166,9 +175,14 @@ impl Transaction {
     }
 
     /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
-    /// was written since then.
-    pub fn release_locks_since(&self, kept: &HeldLocks) {
-        self.leader.locks.release_since(self.id, kept);
+    /// was written since then. Calls are numbered from one, so that one which comes again frees no later lock. Zero is
+    /// from an older build, which never repeats one.
+    pub fn release_locks_since(&self, kept: &HeldLocks, number: u64) {
+        let mut last = self.last_release.lock();
+        if number == 0 || number > *last {
+            *last = number;
+            self.leader.locks.release_since(self.id, kept);
+        }
     }
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange};
-use model::{CommitNumber, ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
+use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
+use model::{
+    CommitNumber, ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::statistics::Storages;
@@ -69,7 +71,11 @@ pub struct ReadView {
     pub snapshot: Snapshot,
     /// Whether the snapshot was taken for this statement.
     pub is_fresh: bool,
+    /// A later snapshot, whose commits the segments must have applied if the statement asks what has changed since its own.
+    pub later: Option<Snapshot>,
     pub catalog: Catalog,
+    /// Set if `catalog` has the rights of a later commit than its definitions.
+    pub drift: Option<Arc<Drift>>,
     pub work: Arc<Work>,
     /// `None` until the transaction takes a lock or writes.
     pub txn: Option<TxnId>,
@@ -80,6 +86,12 @@ pub struct ReadView {
 }
 
 impl ReadView {
+    /// Whether a role may be shown a table's values, in statistics or in a message.
+    pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
+        self.catalog.privileges(role, table).contains(Privileges::SELECT)
+            && self.drift.as_ref().is_none_or(|drift| drift.check_right(role, table, Privileges::SELECT).is_ok())
+    }
+
     /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
     pub fn next_statement(&self) -> StatementNumber {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
@@ -94,6 +106,10 @@ impl ReadView {
     pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
         let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
         let own = self.txn.map(|txn| OwnWrites { txn, current, earlier, is_mirrored: self.is_mirrored });
-        self.snapshot.stamp(segment, route, own)
+        let mut stamp = self.snapshot.stamp(segment, route, own);
+        if let Some(later) = &self.later {
+            stamp.last_commit = later.stamp(segment, route, None).last_commit;
+        }
+        stamp
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use coordinator::{Changes, HeldLocks, outcome_unknown};
@@ -27,6 +28,9 @@ use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 /// How long a commit whose answer was lost waits for some leader to say what became of it.
 const RESOLUTION_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A request that fails later than this had reached the leader.
+const LONG_WAIT: Duration = Duration::from_secs(5);
+
 /// Dropping it aborts it, and frees its locks.
 pub struct Transaction {
     leader: LeaderHandle,
@@ -37,6 +41,7 @@ pub struct Transaction {
     locks: Mutex<HeldLocks>,
     /// Yields whether every release of locks so far was answered. If one was not, it might yet free a later lock.
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
+    releases_made: AtomicU64,
     changed_rows: BTreeMap<StorageId, u64>,
 }
 
@@ -51,6 +56,7 @@ impl LeaderHandle {
             lease: Some(lease),
             locks: Mutex::default(),
             releases: Mutex::default(),
+            releases_made: AtomicU64::default(),
             changed_rows: BTreeMap::new(),
         })
     }
@@ -77,9 +83,14 @@ impl Transaction {
         self.await_releases().await?;
         let mut give_up_at = None;
         loop {
+            let asked_at = Instant::now();
             match self.link.call(request()).await {
                 Err(error) if is_transient(&error) => self.check_is_open()?,
                 outcome => return Ok(outcome?),
+            }
+            // The link has lasted, so the request was waiting for a lock, and this is a new fault.
+            if asked_at.elapsed() > LONG_WAIT {
+                give_up_at = None;
             }
             if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
                 return Err(transaction_lost());
@@ -113,12 +124,14 @@ impl Transaction {
     pub fn release_locks_since(&self, kept: &HeldLocks) {
         self.locks.lock().clone_from(kept);
         let link = self.link.clone();
-        let request = ReleaseLocks { link: link.id, txn: self.id, kept: kept.clone() };
+        let txn = self.id;
+        let kept = kept.clone();
         let mut releases = self.releases.lock();
+        let number = self.releases_made.fetch_add(1, Ordering::Relaxed) + 1;
         let earlier = releases.take();
         let release = tokio::spawn(async move {
             let were_answered = if let Some(earlier) = earlier { earlier.await } else { true };
-            were_answered && link.call(request).await.is_ok()
+            were_answered && release(&link, txn, kept, number).await
         });
         *releases = Some(release.map(|joined| joined.unwrap_or(false)).boxed().shared());
     }
@@ -161,6 +174,16 @@ impl Transaction {
                 TxnStatus::InProgress => sleep(RETRY_PAUSE).await,
                 status => return Ok(status),
             }
+        }
+    }
+}
+
+/// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
+async fn release(link: &Link, txn: TxnId, kept: HeldLocks, number: u64) -> bool {
+    loop {
+        match link.call(ReleaseLocks { link: link.id, txn, kept: kept.clone(), number }).await {
+            Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
+            outcome => return outcome.is_ok(),
         }
     }
 }

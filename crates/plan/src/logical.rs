@@ -15,7 +15,7 @@ use crate::{Columns, CopyOptions, CopyOrigin, Export, RejectPolicy, Window};
 /// A plan, and which of its columns the client gets, under which names.
 #[derive(Clone, Debug)]
 pub struct Query {
-    /// If the result is ordered, this is a [`Logical::Sort`], under nothing but limits and projections.
+    /// The client gets the rows in its [`Logical::row_order`], if that is a written one.
     pub root: Logical,
     pub outputs: Vec<(String, Column)>,
     pub columns: Columns,
@@ -74,11 +74,12 @@ pub enum Logical {
         input: Box<Logical>,
         window: Window,
     },
+    /// Without keys, it makes the order of a series or VALUES list beneath it count as written. See [`crate::RowOrder`].
     Sort {
         input: Box<Logical>,
         keys: Vec<SortKey>,
     },
-    /// Takes rows in order if its input is a sort, with nothing but projections between.
+    /// Takes rows in their order. The planner first puts a sort beneath it for that, with nothing but projections between.
     Limit {
         input: Box<Logical>,
         offset: u64,
@@ -191,6 +192,15 @@ pub struct CopyIn {
     pub options: CopyOptions,
     pub origin: CopyOrigin,
     pub rejects: Option<RejectPolicy>,
+    /// Set if each row's partition can be found as it is read. The insert finds it too, but no longer knows its line.
+    pub partitions: Option<Box<LoadedPartitions>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoadedPartitions {
+    pub partitioning: model::catalog::Partitioning,
+    /// The positions of the key's columns among those that are read.
+    pub key: Vec<usize>,
 }
 
 /// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.
@@ -291,7 +301,8 @@ impl Logical {
 
     /// Whether it calls a function that has an effect, and so must not be run twice.
     pub fn has_effect(&self) -> bool {
-        self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
+        self.exprs().into_iter().any(|expr| expr.has_effect() || expr.sets_sequence())
+            || self.inputs().into_iter().any(Logical::has_effect)
     }
 
     /// Whether it has parts that PostgreSQL starts one after another, so that a write may store the rows of one

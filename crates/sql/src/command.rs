@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
-use model::{LockMode, SqlError, Type};
+use model::{LockMode, ObjectId, RoleId, SqlError, Type};
 
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
@@ -69,6 +69,8 @@ pub(crate) enum Command {
         name: Name,
         with_data: bool,
     },
+    /// The part of a REFRESH that is run as the view's owner. It has no syntax.
+    Refill(ObjectId),
     CreateRoutine(Box<CreateRoutine>),
     AlterRoutine(RoutineName, RoutineAlteration),
     GiveRoutine(RoutineName, RoleName),
@@ -106,6 +108,7 @@ pub(crate) enum Command {
         kind: ObjectKind,
         name: Name,
         if_exists: bool,
+        only: bool,
         actions: Vec<Alteration>,
     },
     Drop {
@@ -118,6 +121,7 @@ pub(crate) enum Command {
         /// Each with whether it was written with ONLY.
         names: Vec<(Name, bool)>,
         restarts_identity: bool,
+        cascade: bool,
     },
     Role(RoleCommand),
     Grant(GrantCommand),
@@ -182,6 +186,8 @@ pub(crate) struct ExternalDefinition {
     pub is_writable: bool,
     pub options: Vec<(String, Vec<String>)>,
     pub rejects: Option<RejectClause>,
+    /// Set by a dump, which has made the table's own log already.
+    pub owns_log: bool,
 }
 
 /// `[LOG ERRORS [INTO table | PERSISTENTLY]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
@@ -279,6 +285,7 @@ pub(crate) enum ConstraintRule {
     Check {
         condition: ast::Expr,
         is_unvalidated: bool,
+        is_uninherited: bool,
     },
     Key(Vec<String>, Key),
     KeyUsingIndex(String, Key),
@@ -288,6 +295,8 @@ pub(crate) enum ConstraintRule {
         table: Name,
         referenced: Vec<String>,
         options: ForeignKeyOptions,
+        set_on_delete: Vec<String>,
+        is_unvalidated: bool,
     },
 }
 
@@ -354,6 +363,7 @@ pub(crate) enum Alteration {
     DropConstraint {
         name: String,
         if_exists: bool,
+        cascade: bool,
     },
     /// Names an index, or none for SET WITHOUT CLUSTER.
     ClusterOn(Option<String>),
@@ -466,11 +476,13 @@ pub struct Parsed {
     pub(crate) variables: Option<Arc<Variables>>,
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
+    /// The time zone and clock by which its literals are read, if it was prepared.
+    pub(crate) prepared_in: Option<Arc<expr::Context>>,
 }
 
 impl Parsed {
     pub(crate) fn new(command: Command) -> Self {
-        Self { command: Arc::new(command), variables: None, results: Vec::new() }
+        Self { command: Arc::new(command), variables: None, results: Vec::new(), prepared_in: None }
     }
 
     pub(crate) fn command(&self) -> &Command {
@@ -481,9 +493,30 @@ impl Parsed {
         if let Command::Query(query) = Arc::into_inner(self.command)? { Some(query) } else { None }
     }
 
+    /// As in PostgreSQL, a statement that defines or alters something is given none.
     #[must_use]
     pub fn with_variables(&self, variables: Arc<Variables>) -> Self {
-        Self { variables: Some(variables), ..self.clone() }
+        let takes_variables = matches!(
+            self.command(),
+            Command::Query(_)
+                | Command::Write(_)
+                | Command::Call(_)
+                | Command::Explain { .. }
+                | Command::Declare { .. }
+                | Command::CreateTable(CreateTable { content: TableContent::Query { .. }, .. })
+        );
+        Self { variables: takes_variables.then_some(variables), ..self.clone() }
+    }
+
+    /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.
+    #[must_use]
+    pub fn prepared_in(self, context: &expr::Context) -> Self {
+        let has_query = match self.command() {
+            Command::CreateTable(create) => matches!(create.content, TableContent::Query { .. }),
+            Command::Call(_) | Command::Declare { .. } | Command::Explain { .. } => true,
+            _ => self.is_query_or_write(),
+        };
+        Self { prepared_in: has_query.then(|| Arc::new(context.clone())), ..self }
     }
 
     /// Gives the result of the call that its last binding asked for.
@@ -519,8 +552,27 @@ impl Parsed {
         if let Command::Copy(copy) = self.command() { copy.file_log.as_deref() } else { None }
     }
 
+    pub fn creates_materialized_view(&self) -> bool {
+        matches!(self.command(), Command::CreateMaterializedView(_))
+    }
+
     pub fn is_lock_table(&self) -> bool {
         matches!(self.command(), Command::Lock(..))
+    }
+}
+
+impl Statement {
+    /// For a REFRESH, the view's owner and the statement that is to be bound and run as that role.
+    pub fn as_owner(&self) -> Option<(RoleId, Parsed)> {
+        match *self {
+            Statement::Refresh { view, owner } => Some((owner, Parsed::new(Command::Refill(view)))),
+            Statement::Explain { ref statement, analyze, style } => {
+                let Statement::Refresh { view, owner } = **statement else { return None };
+                let command = Box::new(Command::Refill(view));
+                Some((owner, Parsed::new(Command::Explain { command, analyze, style })))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableC
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
+use plan::{RowOrder, WindowFunction};
 
 use crate::binder::Binder;
 use crate::branches::Branch;
@@ -21,7 +22,6 @@ use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source, WholeRow, columns_of};
-use crate::set_functions::natural_order;
 use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
 use crate::{Statement, Target, Write, WriteVerb};
@@ -184,11 +184,15 @@ impl Binder<'_> {
         let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
                 let mut order = Vec::new();
+                let mut old = None;
+                binder.earlier_writes.is_in_with = !is_for_client;
+                binder.earlier_writes.hides_old_keys = false;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
                         let is_ordered = is_for_client && returning.is_some();
                         let rows =
                             binder.new_rows(&table, columns, rows.as_ref(), is_ordered || on_conflict.is_some())?;
+                        binder.writes_one_row = rows.plan.has_at_most_one_row();
                         let rows = match on_conflict {
                             Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
                             None => binder.store_rows(rows, &table)?,
@@ -198,19 +202,31 @@ impl Binder<'_> {
                         rows.plan
                     }
                     ast::WriteAction::Update { assignments, search } => {
-                        binder.update(&table, alias, assignments, search)?
+                        let found = binder.find_rows(&table, alias, search)?;
+                        let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        binder.update(&table, found, old.clone(), assignments)?
                     }
                     ast::WriteAction::Delete(search) => {
                         let found = binder.find_rows(&table, alias, search)?;
-                        binder.delete_rows(found)
+                        let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        let deleted = binder.delete_rows(found);
+                        binder.refuse_referential_actions(deleted, &table, old, None)?
                     }
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
                 let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
-                let outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                let relied_on = binder.relied_on.len();
+                let mut outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                // A function in RETURNING is called once the row has been written.
+                binder.writes_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);
+                if !is_for_client {
+                    let row = columns_of(&binder.level().sources[0].fields);
+                    let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
+                    outputs.extend(binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new));
+                }
                 if order.is_empty() {
                     return Ok(Rows { plan, outputs });
                 }
@@ -250,12 +266,14 @@ impl Binder<'_> {
         rows: Rows,
         returning: bool,
     ) -> Result<Statement> {
-        let query = self.finish(rows)?;
+        let mut query = self.finish(rows)?;
         if self.has_writes_in_with && query.root.export().is_some() {
             return Err(SqlError::unsupported("writing to files in a statement that has writes in WITH"));
         }
         let changes = std::mem::take(&mut self.changes);
         let mut targets = std::mem::take(&mut self.targets);
+        self.defer_referential_checks(&mut query.root, &mut targets);
+        targets.iter_mut().for_each(|target| target.is_one_row = self.writes_one_row && !self.has_writes_in_with);
         // No part of a statement sees the rows that another part writes.
         targets.iter_mut().filter(|_| self.has_writes_in_with).for_each(|target| target.arbiters.clear());
         Ok(Statement::Write(Write { verb, table, changes, query, returning, targets }))
@@ -274,6 +292,9 @@ impl Binder<'_> {
                 root,
                 keys: Vec::new(),
                 arbiters: Vec::new(),
+                conflict_keys: Vec::new(),
+                orphans: Vec::new(),
+                is_one_row: false,
                 deletes: false,
             });
             self.targets.len() - 1
@@ -325,8 +346,10 @@ impl Binder<'_> {
                     let value = assign(value, &table.columns[position], "expression")?;
                     given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
                 }
-                if needs_order {
-                    order = natural_order(&mut plan);
+                if needs_order && plan.row_order() != RowOrder::Unspecified {
+                    let ordinal;
+                    (plan, ordinal) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), Vec::new());
+                    order.push(SortKey { expr: ordinal, descending: false, nulls_first: false });
                 }
                 (plan, given)
             }
@@ -373,7 +396,8 @@ impl Binder<'_> {
 
     /// A column's default, or its next identity.
     pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
-        match table.identity(column.number) {
+        // Only a partition can have a default for an identity column.
+        match table.identity(column.number).filter(|_| column.default.is_none()) {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => self.default_of(column),
         }
@@ -410,6 +434,9 @@ impl Binder<'_> {
 
     fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
+        for (stored, value) in table.columns.iter().zip(&values) {
+            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+        }
         let mut checks = self.row_checks(table, &values)?;
         checks.extend(self.partition_checks(table, &values)?);
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;
@@ -424,8 +451,22 @@ impl Binder<'_> {
         Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
     }
 
-    /// NOT NULL and CHECK, for a row with these values.
-    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+    /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
+    pub fn store_moved(&mut self, plan: Logical, table: &Arc<Table>, row: Vec<Expr>) -> Result<Logical> {
+        let (plan, values) = self.project(plan, table.columns.iter().map(|column| column.name.as_str()).zip(row))?;
+        self.note_new_values(table, |_| true);
+        let checks = Self::null_checks(table, &values);
+        Ok(Logical::Insert {
+            input: Box::new(plan),
+            table: table.clone(),
+            values,
+            checks,
+            replaces: None,
+            export: None,
+        })
+    }
+
+    fn null_checks(table: &Table, values: &[Column]) -> Vec<Check> {
         let relation = &table.name.name;
         let mut checks = Vec::new();
         for (stored, value) in table.columns.iter().zip(values).filter(|(stored, _)| stored.not_null) {
@@ -438,6 +479,13 @@ impl Binder<'_> {
                 error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
             });
         }
+        checks
+    }
+
+    /// NOT NULL and CHECK, for a row with these values.
+    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+        let relation = &table.name.name;
+        let mut checks = Self::null_checks(table, values);
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
@@ -479,12 +527,10 @@ impl Binder<'_> {
     fn update(
         &mut self,
         table: &Arc<Table>,
-        alias: Option<&ast::Alias>,
+        found: Found,
+        old: Vec<Column>,
         assignments: &[ast::Assignment],
-        search: &ast::Search,
     ) -> Result<Logical> {
-        let found = self.find_rows(table, alias, search)?;
-        let old = columns_of(&self.level().sources[0].fields);
         let assigned = self.assignments(table, assignments)?;
         let (plan, row) = self.replace_rows(found, table, old, assigned)?;
         let target = &mut self.level().sources[0];
@@ -507,15 +553,24 @@ impl Binder<'_> {
         }
         let table = &if may_move { table.clone() } else { found.table.clone() };
         self.note_new_values(table, is_new);
+        let old = values.clone();
         let mut computed = Vec::new();
         for (position, value) in assigned {
             let column = &table.columns[position];
             values[position] = self.columns.add(&column.name, column.ty);
             computed.push((values[position], value));
         }
-        found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
+        // Each copy of a replicated table finds its own rows, so what could differ between them comes after the delete.
+        let is_replicated = table.distribution == Distribution::Replicated;
+        let (late, early): (Vec<_>, Vec<_>) = computed
+            .iter()
+            .map(|(_, value)| value)
+            .partition(|it| is_replicated && self.waits_for(it, Expr::is_volatile));
+        found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
-        self.checked_insert(deleted.extend(computed), table, values)
+        let deleted = self.attach(deleted, late)?;
+        let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone())?;
+        Ok((self.refuse_referential_actions(plan, table, &old, Some(&values))?, row))
     }
 
     /// The values of a SET list, by the positions of their columns. The table is the level's first source.

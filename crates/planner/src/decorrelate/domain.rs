@@ -20,19 +20,21 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::gate::rows_that_ask;
 use super::marks::is_never_null;
-use super::reuse::Kept;
+use super::reuse::{Kept, can_be_copied};
+use super::volatile::is_drawn_anew;
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
 use crate::scalar::equal_means_same;
+use crate::subquery_joins::{correlated_columns, is_subquery};
 
 struct Domain<'a> {
     outer: &'a Outer,
     /// Outputs the outer columns, under their own ids. It is only ever copied.
     values: Logical,
     nullable: Vec<bool>,
-    /// The correlated recursions that enclose the node, with the columns in which their rounds carry the domain.
+    /// The correlated recursions and CTEs that enclose the node, with the columns in which their rows carry the domain.
     recursions: HashMap<CteId, Vec<Column>>,
 }
 
@@ -41,6 +43,10 @@ type Pushed = (Logical, Vec<Column>);
 
 impl Domain<'_> {
     fn reaches(&self, plan: &Logical) -> bool {
+        self.is_read_by(plan) || is_drawn_anew(plan)
+    }
+
+    fn is_read_by(&self, plan: &Logical) -> bool {
         contains(plan, &|node| self.is_round(node) || self.outer.is_used_at(node))
     }
 
@@ -106,18 +112,22 @@ impl Decorrelator<'_> {
         // A left join is the same thing then, and lets the next subquery's domain be read from beneath it.
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
+        let mut columns = outer.columns.clone();
+        if !columns.is_empty() && right.is_volatile() {
+            columns.push(self.number_rows(&mut left));
+        }
+        let outer = &Outer { columns, guard: outer.guard.clone(), is_exact: outer.is_exact };
         let spellings = self.spellings(&outer.columns);
         let keys: Vec<_> = outer.columns.iter().copied().chain(spellings.iter().map(|(column, _)| *column)).collect();
         let nullable = keys.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
-        let needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
+        let mut needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
+        if right.is_volatile() && left.runs_even_if_unused() {
+            // All of the left side is stored then, so the effects of earlier subqueries come first.
+            needed = left.outputs();
+        }
         let mut kept = Vec::new();
         let source = source_of(&mut left, &needed, outer.is_exact, &mut kept);
-        // Two copies of a grouping might spell a group's value differently, and would then not join.
-        let groups = |node: &Logical| {
-            matches!(node, Logical::Aggregate { .. } | Logical::GroupingSets { .. } | Logical::Recursive { .. })
-        };
-        let must_be_stored = !spellings.is_empty() && contains(source, &groups);
-        kept.push(if must_be_stored { self.store(source)? } else { self.make_copyable(source)? });
+        kept.push(self.make_copyable(source)?);
         let reaching = source.clone().filter(outer.guard.clone());
         let mut values = match outer.columns.is_empty() {
             true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
@@ -186,10 +196,16 @@ impl Decorrelator<'_> {
                 let union = self.values_as_union(std::mem::take(columns), std::mem::take(rows));
                 return self.push(union, domain);
             }
-            Logical::With { cte, definition, body } if domain.reaches(definition) => {
-                self.inline(*cte, definition, body)?;
-                return self.push(body.take(), domain);
+            Logical::With { cte, definition, body } if domain.is_read_by(definition) => {
+                if can_be_copied(definition) {
+                    self.inline(*cte, definition, body)?;
+                    return self.push(body.take(), domain);
+                }
+                let stored = self.push_into(definition, domain)?;
+                domain.recursions.insert(*cte, stored);
+                self.push_into(body, domain)?
             }
+            Logical::Limit { input, offset: 0, limit: None } => self.push_into(input, domain)?,
             Logical::Limit { input, offset, limit } => {
                 let order = take_order(input);
                 let (input, carried) = self.push(input.take(), domain)?;
@@ -261,6 +277,12 @@ impl Decorrelator<'_> {
         let Logical::Join { kind, left, right, condition } = &mut plan else {
             unreachable!("the caller matched a join")
         };
+        // One that uses only outer values is computed once for each outer row, and not for each row that it is joined to.
+        let is_drawn_once = is_subquery(kind) && right.is_volatile() && correlated_columns(left, right).is_empty();
+        if is_drawn_once && *condition == Expr::TRUE && domain.is_read_by(right) {
+            let stored = self.store(right)?;
+            return self.push(stored.around(plan), domain);
+        }
         let is_full = *kind == JoinKind::Full;
         let mut merged = Vec::new();
         let carried = if has_subquery {

@@ -37,10 +37,16 @@ impl Binder<'_> {
     fn change(&mut self, change: CatalogChange) -> Result<()> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
-            CatalogChange::Drop(id) => self.lock(*id, LockMode::Exclusive),
+            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => self.lock(*id, LockMode::Exclusive),
             CatalogChange::DropSchema { name } if let Some(id) = self.catalog.schema_id(name) => {
                 self.lock(id, LockMode::Exclusive);
             }
+            _ => {}
+        }
+        // Whoever can add a name to a schema can hide a relation that is later on someone's search path.
+        match &change {
+            CatalogChange::Replace { old, new } if old.name() == new.name() => {}
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => self.require_may_name(new.name())?,
             _ => {}
         }
         // DROP SCHEMA must wait for this definition to commit, or it would not see what depends on the schema.
@@ -51,6 +57,13 @@ impl Binder<'_> {
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         self.changes.push(change);
         Ok(())
+    }
+
+    fn require_may_name(&self, name: &QualifiedName) -> Result<()> {
+        if name.is_temporary() && self.environment.is_restricted() {
+            return Err(SqlError::denied("cannot create temporary table within security-restricted operation"));
+        }
+        self.require_on_schema(self.user(), &name.schema, Privileges::CREATE)
     }
 
     fn create_relation(&mut self, relation: Relation) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::catalog::{
     Bounds, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound, Relation, Table, TableColumn,
 };
@@ -116,6 +117,7 @@ impl Binder<'_> {
             }
             TableContent::Query { column_names, query, with_data } => {
                 self.may_write_in_with = true;
+                self.is_only_checked = !with_data;
                 let mut rows = self.query(query)?;
                 if column_names.len() > rows.outputs.len() {
                     return Err(syntax_error("too many column names were specified"));
@@ -140,7 +142,7 @@ impl Binder<'_> {
         let (plan, fields) = self.materialize(rows)?;
         fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
         let column = |field: &Field| {
-            let (ty, second_digits) = self.declared_type(field.column);
+            let (ty, second_digits) = self.columns.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let columns: Vec<_> = fields.iter().map(column).collect();
@@ -164,17 +166,6 @@ impl Binder<'_> {
         let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
         self.finish_write(verb, table, count, false)
-    }
-
-    /// The type of a table's or view's column that is made from a query's, and its digits of a second. PostgreSQL limits
-    /// the digits only of a number that is copied from a column, or cast.
-    pub(super) fn declared_type(&self, column: expr::Column) -> (Type, Option<u8>) {
-        let ty = column.ty;
-        match (ty.element().unwrap_or(ty), self.declared_places.get(&column.into())) {
-            (Type::Decimal { .. }, None) => (ty.unconstrained(), None),
-            (Type::Decimal { .. }, _) => (ty, None),
-            (_, places) => (ty, places.copied()),
-        }
     }
 
     pub(super) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
@@ -247,8 +238,11 @@ impl Binder<'_> {
                 )?;
             }
         }
-        for check in model.checks.iter().filter(|_| including.constraints) {
-            self.add_check(table, Some(&check.name), check.condition.renumbered(|number| numbers[&number]), false)?;
+        // A partition's columns may be in an order of its own.
+        table.next_column = table.columns.iter().map(|column| column.number.next()).fold(table.next_column, Ord::max);
+        for check in self.checks_of(model.id).iter().unique_by(|check| &check.name).filter(|_| including.constraints) {
+            let condition = check.condition.renumbered(|number| numbers[&number]);
+            self.add_check(table, Some(&check.name), condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), index.key)?;
@@ -318,17 +312,24 @@ impl Binder<'_> {
         new
     }
 
-    pub fn truncate(&mut self, names: &[(Name, bool)], restarts_identity: bool) -> Result<Statement> {
+    pub fn truncate(&mut self, names: &[(Name, bool)], restarts_identity: bool, cascade: bool) -> Result<Statement> {
+        let mut ids = Vec::new();
         for (name, only) in names {
-            let old = self.table(name)?;
-            self.require_on_rows(old.id, Privileges::TRUNCATE);
-            if *only && old.partitioning.is_declared() {
+            let table = self.table(name)?;
+            if *only && table.partitioning.is_declared() {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
             }
-            if self.catalog.partition(old.id).is_some() {
-                self.truncate_partition(old.id)?;
+            ids.push(table.id);
+        }
+        if cascade {
+            self.add_referring_tables(&mut ids);
+        }
+        for id in ids {
+            self.require_on_rows(id, Privileges::TRUNCATE);
+            let Some(old) = self.catalog.get(id).and_then(Relation::as_table).cloned() else {
+                self.truncate_partition(id)?;
                 continue;
-            }
+            };
             for owned in old.sequences.iter().filter(|_| restarts_identity) {
                 self.require_owner(owned.sequence)?;
                 self.change_sequence(owned.sequence, &SequenceClauses { restart: Some(None), ..Default::default() })?;
@@ -337,5 +338,21 @@ impl Binder<'_> {
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
+    }
+
+    /// Adds the tables that have a foreign key to one of these, and so on.
+    fn add_referring_tables(&mut self, ids: &mut Vec<ObjectId>) {
+        let catalog = self.catalog.clone();
+        let mut next = 0;
+        while let Some(&id) = ids.get(next) {
+            for (table, _) in catalog.foreign_keys_to(id) {
+                if !ids.contains(&table.id) {
+                    ids.push(table.id);
+                    let message = format!("truncate cascades to table \"{}\"", table.name.name);
+                    self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
+                }
+            }
+            next += 1;
+        }
     }
 }

@@ -22,6 +22,7 @@ use plan::logical::{Logical, Query};
 
 use crate::binder::Binder;
 use crate::deferred::Deferred;
+use crate::modifiers::agreed;
 use crate::refusal::refuse;
 use crate::scalar::{is_expansion, resolve_unknown, unify_in_place};
 use crate::scope::{Clause, Field, Level, Source, columns_of};
@@ -80,6 +81,8 @@ impl Binder<'_> {
         for position in 0..rows[0].len() {
             let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect())?;
             fields.push(self.field(format!("column{}", position + 1), ty));
+            let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
+            self.columns.set_modifier(fields[position].column, modifier);
         }
         rows.iter_mut().try_for_each(|row| self.record_row(row))?;
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
@@ -116,7 +119,8 @@ impl Binder<'_> {
         plan: Logical,
         exprs: impl IntoIterator<Item = (&'n str, Expr)>,
     ) -> Result<(Logical, Vec<Column>)> {
-        let exprs: Vec<_> = exprs.into_iter().collect();
+        let mut exprs: Vec<_> = exprs.into_iter().collect();
+        self.keep_order_of_calls(&plan, &mut exprs);
         // A mark is renamed, so that the planner can take a filter right above its join for its only use.
         let is_mark = |column: &Column| self.deferred.get(&column.id).is_some_and(Deferred::is_mark);
         let marks: Vec<_> = exprs.iter().filter_map(|(_, expr)| expr.as_column()).filter(is_mark).collect();
@@ -142,7 +146,8 @@ impl Binder<'_> {
 
     /// Ends the statement's plan.
     pub fn finish(&mut self, rows: Rows) -> Result<Query> {
-        let (root, fields) = self.materialize(rows)?;
+        let (mut root, fields) = self.materialize(rows)?;
+        self.prepared_literals.read_in_plan(&mut root)?;
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
         for field in &fields {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));

@@ -15,7 +15,6 @@ use super::lookup::Call;
 use super::once;
 use crate::Statement;
 use crate::binder::Binder;
-use crate::deferred::Deferred;
 use crate::invocation::Callee;
 use crate::query::Rows;
 use crate::refusal::refuse;
@@ -91,9 +90,8 @@ impl Binder<'_> {
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
-        let plan = Box::new(plan.project(vec![(value, columns[0].into())]));
-        self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
-        Ok(Some(value.into()))
+        let plan = plan.project(vec![(value, columns[0].into())]);
+        Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).pop())
     }
 
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
@@ -111,7 +109,7 @@ impl Binder<'_> {
     pub fn check_volatile_reads(&self, statement: &Statement) -> Result<()> {
         let write = match statement {
             Statement::Explain { statement, .. } => return self.check_volatile_reads(statement),
-            Statement::Write(write) => write,
+            Statement::Write(write) if write.shows_calls_its_rows() => write,
             _ => return Ok(()),
         };
         let is_written = |table| write.targets.iter().any(|target| target.root == table);
@@ -162,7 +160,12 @@ impl Binder<'_> {
                 conditions.push(not(is_null(value.clone())));
             }
             let label = Some(routine.name.name.clone());
-            list.push(Variable { name: parameter.name.clone(), label, content: Content::Scalar(value) });
+            list.push(Variable {
+                name: parameter.name.clone(),
+                label,
+                content: Content::Scalar(value),
+                types: Vec::new(),
+            });
         }
         let variables = Arc::new(Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn });
         let mut made_once = Default::default();
@@ -184,6 +187,13 @@ impl Binder<'_> {
         if routine.volatility == Volatility::Volatile {
             let tables = self.calls.tables_read[tables_before..].iter();
             self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
+        }
+        // As in PostgreSQL, an only output that is a row is the function's whole row.
+        if let [(_, record)] = rows.outputs.as_slice()
+            && matches!(record.ty(), Type::Record(_))
+            && call.callee.returns_row()
+        {
+            rows.outputs = self.fields_of(record)?;
         }
         if rows.outputs.len() != call.callee.columns.len() {
             let counts = format!("{} columns, not {}", rows.outputs.len(), call.callee.columns.len());

@@ -6,7 +6,7 @@ use model::catalog::{CheckConstraint, Constraint, ForeignKey, Index, KeyKind, Re
 use model::{ColumnNumber, Result, Value};
 
 use super::{NO_OID, expression};
-use crate::snapshot::constraints;
+use crate::snapshot::{constraints, shown_numbers};
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -49,7 +49,11 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         },
         condeferrable: Bool = constraint.timing() != Timing::Immediate,
         condeferred: Bool = constraint.timing() == Timing::Deferred,
-        convalidated: Bool = !matches!(constraint, Constraint::Check(check) if check.is_unvalidated),
+        convalidated: Bool = match constraint {
+            Constraint::Check(check) => !check.is_unvalidated,
+            Constraint::Key(..) => true,
+            Constraint::Foreign(foreign) => !foreign.is_unvalidated,
+        },
         conrelid: Oid = table.id(),
         contypid: Oid = NO_OID,
         conindid: Oid = match constraint {
@@ -65,13 +69,13 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
             as_foreign(constraint).map_or(' ', |foreign| if foreign.options.is_match_full { 'f' } else { 's' }),
         conislocal: Bool = true,
         coninhcount: Int4 = 0,
-        connoinherit: Bool = !matches!(constraint, Constraint::Check(_)),
-        conkey: INT2_ARRAY = numbers(constraint.columns(table.columns())),
+        connoinherit: Bool = !matches!(constraint, Constraint::Check(check) if !check.is_uninherited),
+        conkey: INT2_ARRAY = numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns()))),
         confkey: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.referenced.clone())),
         conpfeqop: OID_ARRAY = NULL,
         conppeqop: OID_ARRAY = NULL,
         conffeqop: OID_ARRAY = NULL,
-        confdelsetcols: INT2_ARRAY = NULL,
+        confdelsetcols: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.set_on_delete.clone())),
         conexclop: OID_ARRAY = NULL,
         conbin: NodeTree = match constraint {
             Constraint::Check(check) => expression(snapshot, table, &check.condition, false),
@@ -94,18 +98,21 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
             }
             Constraint::Foreign(foreign) => foreign_key(snapshot, table, foreign)?,
         };
-        Some(match constraint.timing() {
-            Timing::Immediate => rule,
-            Timing::Deferrable => rule + " DEFERRABLE",
-            Timing::Deferred => rule + " DEFERRABLE INITIALLY DEFERRED",
-        })
+        let timing = match constraint.timing() {
+            Timing::Immediate => "",
+            Timing::Deferrable => " DEFERRABLE",
+            Timing::Deferred => " DEFERRABLE INITIALLY DEFERRED",
+        };
+        let is_unvalidated = as_foreign(constraint).is_some_and(|foreign| foreign.is_unvalidated);
+        Some(rule + timing + if is_unvalidated { " NOT VALID" } else { "" })
     };
     Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
 }
 
 pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
     let validity = if check.is_unvalidated { " NOT VALID" } else { "" };
-    Some(format!("({}){validity}", expression(snapshot, table, &check.condition, is_pretty)?))
+    let inheritance = if check.is_uninherited { " NO INHERIT" } else { "" };
+    Some(format!("({}){inheritance}{validity}", expression(snapshot, table, &check.condition, is_pretty)?))
 }
 
 fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> Option<String> {
@@ -123,6 +130,9 @@ fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> O
         if action != ReferentialAction::NoAction {
             sql += &format!(" ON {event} {}", action.sql());
         }
+    }
+    if !foreign.set_on_delete.is_empty() {
+        sql += &format!(" ({})", column_list(table, &foreign.set_on_delete));
     }
     Some(sql)
 }
