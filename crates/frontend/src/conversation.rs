@@ -227,8 +227,7 @@ impl Conversation {
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let value_bytes = 2 * values.sum::<usize>();
         let start = self.session.begin_portal(&prepared).await?;
-        let field_bytes: usize = start.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len()).sum();
-        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + field_bytes)?;
+        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in

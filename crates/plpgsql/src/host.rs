@@ -17,7 +17,7 @@ pub struct Reply {
     pub rows: Option<Rows>,
     /// The rows that it returned or wrote.
     pub count: u64,
-    /// Whether the rows are a RETURNING list.
+    /// Whether the rows are a RETURNING list, or those of a query with a write in its WITH.
     pub is_of_write: bool,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
@@ -43,6 +43,8 @@ pub trait Host: Send {
     ) -> BoxFuture<'a, Result<Reply>>;
     fn begin_subtransaction(&mut self) -> Result<()>;
     fn end_subtransaction(&mut self, commits: bool);
+    /// How many FOR loops over the rows of a write are running, here or in a caller. None may see its transaction end.
+    fn loops_over_writes(&mut self) -> &mut usize;
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
     fn notice(&mut self, notice: &SqlError);

@@ -16,7 +16,7 @@
 //! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |
 //! | `settings`, `identity` | SET and SHOW, and the session's roles |
-//! | `login`, `parsing`, `copy_in`, `temporary`, `xact_id` | one step each, which needs no session |
+//! | `login`, `parsing`, `copy_in`, `role_changes`, `temporary`, `xact_id` | one step each, which needs no session |
 
 mod advisory;
 mod copy_in;
@@ -24,6 +24,7 @@ mod identity;
 mod login;
 mod parsing;
 mod provisions;
+mod role_changes;
 mod session;
 mod settings;
 mod system_views;

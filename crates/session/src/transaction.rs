@@ -202,7 +202,7 @@ impl Transaction {
         let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let catalog = committed.with(&self.work.catalog)?;
+        let catalog = committed.with(&crate::role_changes::rebased(&self.work.catalog, committed.roles()))?;
         Ok(ReadView {
             leader: self.leader.clone(),
             snapshot,

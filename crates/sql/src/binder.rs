@@ -326,6 +326,7 @@ impl<'a> Binder<'a> {
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::Validate(validation) => self.violations(validation)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,
             Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,

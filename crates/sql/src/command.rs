@@ -10,7 +10,7 @@ use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
-use crate::{Statement, ast};
+use crate::{Statement, Validation, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -71,6 +71,8 @@ pub(crate) enum Command {
     },
     /// The part of a REFRESH that is run as the view's owner. It has no syntax.
     Refill(ObjectId),
+    /// The search for rows that break a check. It has no syntax either.
+    Validate(Box<Validation>),
     CreateRoutine(Box<CreateRoutine>),
     AlterRoutine(RoutineName, RoutineAlteration),
     GiveRoutine(RoutineName, RoleName),
@@ -535,6 +537,11 @@ impl Parsed {
 
     pub fn is_query(&self) -> bool {
         matches!(self.command(), Command::Query(_))
+    }
+
+    pub fn has_write_in_with(&self) -> bool {
+        let Command::Query(query) = self.command() else { return false };
+        query.with.iter().flat_map(|with| &with.ctes).any(|cte| matches!(cte.query.body, ast::Body::Write(_)))
     }
 
     /// Whether it reads or writes rows, and is no definition.

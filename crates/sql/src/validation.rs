@@ -7,29 +7,38 @@ use std::sync::Arc;
 
 use model::catalog::{CheckConstraint, Table};
 use model::{ObjectId, Result, SqlError, SqlState};
+use plan::logical::Query;
 
-use crate::binder::{Binder, Parameters};
+use crate::binder::Binder;
 use crate::scalar::not;
+use crate::syntax::Command;
 use crate::write::row_of;
-use crate::{Assertion, Environment, Validation};
+use crate::{Assertion, Parsed, Statement, Validation};
 
 impl Validation {
-    /// The environment's current role must be [`Validation::role`]. The query is a plain filter, so zones may answer it.
-    pub fn bind(&self, environment: &dyn Environment) -> Result<Assertion> {
-        let Validation { role, rows, checked, check } = self;
-        assert_eq!(environment.current_role(), *role, "a check is bound as the role that answers for it");
-        let mut binder = Binder::new(environment, Parameters::Values(&[]));
-        let (plan, values) = binder.scan_as(rows, checked)?;
-        let violated = not(binder.check_condition(checked, &check.condition, row_of(checked, &values))?);
-        let violations = binder.filter(plan, violated)?;
-        binder.denial.map_or(Ok(()), Err)?;
-        let relation = &rows.name.name;
-        let message = format!("check constraint \"{}\" of relation \"{relation}\" is violated by some row", check.name);
-        Ok(Assertion::empty(violations, binder.columns, SqlError::new(SqlState::CHECK_VIOLATION, message)))
+    /// A query that has a row if any breaks the check. It is to be bound and run as [`Validation::role`].
+    pub fn query(&self) -> Parsed {
+        Parsed::new(Command::Validate(Box::new(self.clone())))
+    }
+
+    /// Takes that query, once it is bound.
+    pub fn assertion(&self, query: Query) -> Assertion {
+        let (check, relation) = (&self.check.name, &self.rows.name.name);
+        let message = format!("check constraint \"{check}\" of relation \"{relation}\" is violated by some row");
+        Assertion::empty(query.root, query.columns, SqlError::new(SqlState::CHECK_VIOLATION, message))
     }
 }
 
 impl Binder<'_> {
+    /// It is a plain filter, so zones may answer it.
+    pub fn violations(&mut self, Validation { role, rows, checked, check }: &Validation) -> Result<Statement> {
+        assert_eq!(self.user(), *role, "a check is bound as the role that answers for it");
+        let (plan, values) = self.scan_as(rows, checked)?;
+        let violated = not(self.check_condition(checked, &check.condition, row_of(checked, &values))?);
+        let root = self.filter(plan, violated)?;
+        Ok(Statement::Query(Query { root, outputs: Vec::new(), columns: self.columns.clone() }))
+    }
+
     /// That `rows` pass a check which belongs to the table or partition `holder`.
     pub fn validation(
         &self,

@@ -88,6 +88,17 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![execute("old", 0), SYNC],
         vec![execute("new", 0), SYNC],
         vec![query("ROLLBACK")],
+        // A portal has the search path and the rights of its Bind, and follows its transaction's change to a sequence.
+        vec![query("BEGIN; CREATE SCHEMA other; CREATE TABLE other.t AS SELECT -1 AS n; CREATE ROLE nobody")],
+        vec![parse("", "SELECT min(n), current_user = session_user FROM t", &[]), bind("p", "", 0, &[]), SYNC],
+        vec![query("SET LOCAL search_path = other; SET LOCAL ROLE nobody")],
+        vec![execute("p", 0), SYNC],
+        vec![query("ROLLBACK; CREATE SEQUENCE drawn")],
+        vec![query("BEGIN; SET LOCAL statement_timeout = '2min'")],
+        vec![parse("", "SELECT nextval('drawn')", &[]), bind("p", "", 0, &[]), SYNC],
+        vec![query("ALTER SEQUENCE drawn RESTART 100")],
+        vec![execute("p", 0), SYNC],
+        vec![query("SELECT nextval('drawn'); COMMIT")],
         // A prepared FETCH has the columns of whichever cursor has that name now.
         vec![query("BEGIN; DECLARE c CURSOR FOR SELECT 1 AS a")],
         vec![parse("next", "FETCH c", &[]), bind("", "next", 0, &[]), describe('P', ""), execute("", 0), SYNC],

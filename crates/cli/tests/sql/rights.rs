@@ -186,6 +186,46 @@ async fn a_role_cannot_put_off_a_revoke_by_altering_itself() {
 }
 
 #[tokio::test]
+async fn a_role_that_alters_itself_fails_neither_a_longer_transaction_nor_a_new_password() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE ROLE analysts ROLE ann").await;
+    admin.run("BEGIN; REVOKE analysts FROM ann").await;
+    ann.run("ALTER ROLE ann PASSWORD 'first'").await;
+    admin.run("ALTER ROLE ann NOLOGIN PASSWORD NULL").await;
+    ann.run("ALTER ROLE ann PASSWORD 'second'; ALTER ROLE ann SET app.mark = 'hers'").await;
+    admin.run("SELECT 1; COMMIT").await;
+    let state =
+        "SELECT pg_has_role('ann', 'analysts', 'MEMBER'), rolcanlogin, rolconfig FROM pg_roles WHERE rolname = 'ann'";
+    assert_eq!(admin.rows(state).await, ["f|f|{app.mark=hers}"]);
+    assert_eq!(admin.value("SELECT rolpassword IS NULL FROM pg_authid WHERE rolname = 'ann'").await, "t");
+}
+
+#[tokio::test]
+async fn greenplums_partitions_get_the_default_privileges_that_their_table_still_has() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("ALTER DEFAULT PRIVILEGES GRANT SELECT, DELETE ON TABLES TO ann").await;
+    admin.run("CREATE TABLE sale (day int) PARTITION BY RANGE (day) (PARTITION jan START (0) END (31))").await;
+    ann.run("TABLE sale_1_prt_jan; DELETE FROM sale_1_prt_jan").await;
+    admin.run("REVOKE DELETE ON sale FROM ann; ALTER TABLE sale ADD PARTITION feb START (31) END (59)").await;
+    ann.run("TABLE sale_1_prt_feb").await;
+    assert_eq!(state_of(&ann, "DELETE FROM sale_1_prt_feb").await, "42501");
+}
+
+#[tokio::test]
+async fn both_halves_of_a_split_partition_run_its_checks_as_its_owner() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run(
+        "CREATE FUNCTION is_hers(bigint) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_user = 'ann'; END $$;
+        CREATE TABLE hers (id int, n int CHECK (is_hers(n))); INSERT INTO hers VALUES (1, 1), (7, 1)",
+    )
+    .await;
+    admin.run("CREATE TABLE t (id int, n int) PARTITION BY RANGE (id)").await;
+    admin.run("ALTER TABLE t ATTACH PARTITION hers FOR VALUES FROM (0) TO (10)").await;
+    admin.run("ALTER TABLE t SPLIT PARTITION FOR (1) AT (5)").await;
+    admin.run("ALTER TABLE t ALTER n TYPE bigint").await;
+}
+
+#[tokio::test]
 async fn pg_stats_leaves_out_the_temporary_tables_of_other_sessions() {
     let (_cluster, admin, ann) = admin_and_ann().await;
     ann.run("CREATE TEMP TABLE notes AS SELECT 1 AS n").await;

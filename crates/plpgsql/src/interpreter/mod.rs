@@ -35,8 +35,6 @@ struct Interpreter<'a> {
     /// The errors whose handlers are running, outermost first.
     handling: Vec<Exception>,
     subtransactions_begun: u64,
-    /// How many FOR loops over the rows of a write are running.
-    loops_over_writes: usize,
     /// Why RETURN's value could not be cast. As in PostgreSQL, the routine's own handlers do not see that.
     failed_return: Option<SqlError>,
 }
@@ -80,7 +78,6 @@ pub fn call<'a>(
             row_count: 0,
             handling: Vec::new(),
             subtransactions_begun: 0,
-            loops_over_writes: 0,
             failed_return: None,
         };
         if !(routine.is_strict && arguments.iter().any(Value::is_null)) {

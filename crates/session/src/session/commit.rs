@@ -28,6 +28,7 @@ impl Session {
         self.script_has_several = false;
         self.assignments = Assignments::default();
         self.portal_view = None;
+        self.portal_names = None;
         self.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {

@@ -36,7 +36,8 @@ impl Session {
             return Err(changed_meanwhile());
         }
         // If the transaction's own changes no longer apply, its COMMIT says why.
-        let Ok(catalog) = now.with(&view.work.catalog) else { return Ok(()) };
+        let changes = crate::role_changes::rebased(&view.work.catalog, now.roles());
+        let Ok(catalog) = now.with(&changes) else { return Ok(()) };
         let means_the_same = match self.bind(parsed, &ReadView { catalog, ..view.clone() }, parameters, provisions).0 {
             Ok((again, _memory)) => {
                 again.locks == bound.locks && again.relied_on == bound.relied_on && again.notices == bound.notices

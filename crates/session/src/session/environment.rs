@@ -36,7 +36,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn current_role(&self) -> RoleId {
-        self.session.current_role()
+        self.session.portal_names.as_ref().map_or_else(|| self.session.current_role(), |names| names.role)
     }
 
     fn session_role(&self) -> RoleId {
@@ -47,7 +47,10 @@ impl sql::Environment for Environment<'_> {
         let catalog = self.catalog();
         let user = self.current_role();
         let temp_schema = &self.session.temp_schema;
-        let mut schemas = self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema);
+        let mut schemas = match &self.session.portal_names {
+            Some(names) => names.search_path.clone(),
+            None => self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema),
+        };
         schemas.retain(|name| {
             name == temp_schema
                 || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
@@ -116,7 +119,7 @@ impl sql::Environment for Environment<'_> {
             ("version", []) => {
                 text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
             }
-            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(self.current_role()))),
+            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(session.current_role()))),
             ("session_user", []) => identifier(Some(self.catalog().roles().name_of(self.session_role()))),
             ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
             ("current_schema", []) => {

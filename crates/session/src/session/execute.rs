@@ -172,6 +172,7 @@ impl Session {
         parsed: &Parsed,
         parameters: &[(Value, Type)],
     ) -> Result<(Statement, Option<ReadView>)> {
+        let mut portal_names = self.portal_names.take();
         let session_statement = parsed.as_session_statement();
         self.begin_statement(session_statement.as_ref())?;
         if let Some(statement) = session_statement {
@@ -184,7 +185,10 @@ impl Session {
         // Those that were held when the view was taken.
         let mut locked: Option<HashSet<_>> = None;
         loop {
-            let (mut bound, memory) = match self.bind_again(parsed, &mut called, &view, parameters, &provisions) {
+            self.portal_names = portal_names;
+            let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
+            portal_names = self.portal_names.take();
+            let (mut bound, memory) = match attempt {
                 (_, Some(shortage)) => {
                     provisions.fetch(shortage, self.open_transaction()).await?;
                     // That may have begun the transaction, and once a call has been made no new view is taken.

@@ -8,15 +8,13 @@
 
 use dispatch::ReadView;
 use model::catalog::{Catalog, Role, changed_meanwhile};
-use model::{Result, RoleId};
+use model::{Result, RoleId, SqlError};
 use plan::logical::Recent;
-use sql::{Parsed, Validation};
+use sql::{Parsed, Statement, Validation};
 
-use super::environment::Environment;
 use super::routines::Scope;
 use super::{Outcome, Session};
 use crate::copy_in::CopySource;
-use crate::provisions::Provisions;
 use crate::settings::{Overridden, Settings};
 use crate::system_views::pg_settings::Assignments;
 
@@ -113,11 +111,11 @@ impl Session {
         among: Option<Recent>,
         view: &ReadView,
     ) -> Result<()> {
-        let provisions = Provisions::default();
-        let (mut assertion, _memory) = self.memory.reservation().weigh(|| {
-            let supply = provisions.supply(view.txn);
-            validation.bind(&Environment { session: self, supply, view, context: self.context_at(view) })
-        })?;
+        self.routines.scope.callers_view = Some(view.clone());
+        let (Statement::Query(query), _) = Box::pin(self.resolve(&validation.query(), &[])).await? else {
+            return Err(SqlError::internal("a check was bound as another statement"));
+        };
+        let mut assertion = validation.assertion(query);
         super::reshape::restrict(&mut assertion.query, among);
         self.assert(assertion, false, view).await
     }

@@ -86,6 +86,8 @@ pub struct Session {
     fetching: Option<String>,
     /// The view that the running portal took at its Bind, until its statement is bound.
     portal_view: Option<ReadView>,
+    /// Likewise. It is set only while that statement is bound, and not while the functions that it calls are run.
+    portal_names: Option<portals::Names>,
     /// The earliest savepoint that has been rolled back to since the portals were last looked at.
     rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
@@ -170,6 +172,7 @@ impl Session {
             cursors: HashMap::new(),
             fetching: None,
             portal_view: None,
+            portal_names: None,
             rolled_back_to: None,
             notices: Vec::new(),
             drawn: Arc::default(),

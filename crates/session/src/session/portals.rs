@@ -1,12 +1,15 @@
 //! What a session does for the protocol's portals, and for cursors whose rows may not have reached the client.
 //!
-//! As in PostgreSQL, a portal's query sees what had been written at its Bind. The portal ends with its transaction, or
-//! with a rollback to a savepoint that was made before it.
+//! As in PostgreSQL, a portal's query sees what had been written at its Bind, with the rights and the search path of
+//! that moment. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
 //! Invariant: a cursor never goes on past rows that a failed statement took from it.
 
+use std::sync::Arc;
+
 use dispatch::{Field, Fields, ReadView};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::catalog::{CatalogChange, Relation};
+use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 use sql::{Fetch, Parsed, Statement};
 
 use super::{Outcome, Prepared, Session};
@@ -18,11 +21,25 @@ pub struct PortalStart {
     pub fields: Option<Fields>,
     /// For a query that has not begun.
     view: Option<ReadView>,
+    names: Option<Names>,
     transactions_ended: u64,
     savepoints_before: u64,
 }
 
+/// How a query's names are looked up, and whose rights to them are checked.
+pub(super) struct Names {
+    pub role: RoleId,
+    pub search_path: Vec<String>,
+}
+
 impl PortalStart {
+    /// About what it takes beside itself.
+    pub fn bytes(&self) -> usize {
+        let fields = self.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len());
+        let schemas = self.names.iter().flat_map(|names| &names.search_path);
+        fields.chain(schemas.map(|schema| size_of_val(schema) + schema.len())).sum()
+    }
+
     /// The client will decode the rows by the description that it was given.
     pub fn check_result_type(&self, fields: &Fields) -> Result<()> {
         check_result_type(self.fields.as_ref(), Some(fields))
@@ -50,13 +67,18 @@ impl Session {
             self.begin_statement(None)?;
             view = Some(self.guard().run(self.view_for(query)).await?);
         }
+        let names = view.as_ref().map(|view| {
+            let role = self.current_role();
+            let search_path = self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema);
+            Names { role, search_path }
+        });
         let fields = match prepared.statement.as_ref().and_then(Parsed::as_session_statement) {
             // The cursor may have been declared since the FETCH was prepared.
             Some(fetch @ Statement::Fetch(_)) => self.fields_of(&fetch),
             _ => prepared.fields.clone(),
         };
         let transactions_ended = self.transactions_ended;
-        Ok(PortalStart { fields, view, transactions_ended, savepoints_before: self.savepoints_made })
+        Ok(PortalStart { fields, view, names, transactions_ended, savepoints_before: self.savepoints_made })
     }
 
     /// A portal's first Execute.
@@ -67,8 +89,28 @@ impl Session {
         start: &mut PortalStart,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
-        self.portal_view = start.view.take();
+        self.portal_view = start.view.take().map(|view| self.caught_up(view));
+        self.portal_names = start.names.take();
         self.execute(parsed, parameters, client).await
+    }
+
+    /// Sequences and roles are not read as of a snapshot, so a portal follows what its transaction has done to them since
+    /// its Bind. It would otherwise draw from a counter that has been replaced, or wait for its own transaction's lock.
+    fn caught_up(&mut self, mut view: ReadView) -> ReadView {
+        let transaction = self.open_transaction();
+        view.txn = transaction.id();
+        for change in transaction.work.catalog.iter().skip(view.work.catalog.len()) {
+            let is_followed = matches!(
+                change,
+                CatalogChange::Replace { new: Relation::Sequence(_), .. } | CatalogChange::CreateRole(_)
+            );
+            // It does not apply if the sequence is itself newer than the portal.
+            if is_followed && let Ok(catalog) = view.catalog.with(std::slice::from_ref(change)) {
+                view.catalog = catalog;
+                Arc::make_mut(&mut view.work).catalog.push(change.clone());
+            }
+        }
+        view
     }
 
     /// A later Execute, for more of its rows. They are spelled by the settings of this moment.

@@ -49,6 +49,7 @@ pub(super) struct Scope {
     /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
     half_written: Vec<ObjectId>,
     may_end_transaction: bool,
+    loops_over_writes: usize,
     pub has_owners_rights: bool,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
     pub is_restricted: bool,
@@ -341,7 +342,7 @@ impl Session {
         let reply = reply.inspect_err(|_| self.fail_fetch())?;
         self.note_delivered();
         self.adopt_assignments().await?;
-        Ok(reply)
+        Ok(Reply { is_of_write: reply.is_of_write || parsed.has_write_in_with(), ..reply })
     }
 
     async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
@@ -447,6 +448,10 @@ impl Host for SessionHost<'_> {
             self.session.roll_back_to(position);
         }
         self.session.open_transaction().release(position);
+    }
+
+    fn loops_over_writes(&mut self) -> &mut usize {
+        &mut self.session.routines.scope.loops_over_writes
     }
 
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>> {

@@ -182,8 +182,21 @@ fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type>
     }
 }
 
+/// Whether PostgreSQL's function is polymorphic for these arguments, so that a user's for just their types comes first.
+fn takes_any_type(name: &str, types: &[Type]) -> bool {
+    match name {
+        "concat" | "concat_ws" | "to_json" | "to_jsonb" | "cardinality" | "num_nulls" | "num_nonnulls" => true,
+        "format" => types.len() > 1,
+        "quote_literal" | "quote_nullable" => types != [Type::Text],
+        _ => name.starts_with("array_") || name.starts_with("json_build_") || name.starts_with("jsonb_build_"),
+    }
+}
+
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
+    if !types.is_empty() && candidate.exact_matches(types) == types.len() && takes_any_type(name, types) {
+        return Ok(true);
+    }
     let taken = built_in_parameters(built_in, name, types);
     let is_hidden = (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
     if is_hidden {

@@ -82,3 +82,20 @@ SELECT * FROM pg_catalog.lower('A'::varchar);
 DO $$ BEGIN ASSERT nextval('invoice'::regclass) = 1; END $$;
 SELECT pg_catalog.who();
 CALL pg_catalog.tidy();
+
+-- One that takes any type does not hide a user's for just these types.
+CREATE FUNCTION concat(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1 || $2';
+CREATE FUNCTION cardinality(int[]) RETURNS int LANGUAGE sql AS 'SELECT -1';
+SELECT concat('a'::text, NULL::text) AS a, pg_catalog.concat('a'::text, NULL::text) AS b, concat('a'::text, 1) AS c;
+SELECT cardinality(ARRAY[1]) AS a, cardinality(ARRAY['x']) AS b;
+
+-- A check that is validated may call a function that reads a table.
+CREATE TABLE ceiling AS SELECT 100 AS n;
+CREATE FUNCTION highest() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM ceiling); END';
+CREATE TABLE bounded (id int, n int CHECK (n < highest()));
+INSERT INTO bounded VALUES (200, 1);
+ALTER TABLE bounded ALTER n TYPE bigint;
+ALTER TABLE bounded ALTER n TYPE int USING n + 100;
+ALTER TABLE bounded ADD CHECK (id < highest());
+ALTER TABLE bounded ADD CHECK (id > highest());
+TABLE bounded;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use expr::MAX_NAME_BYTES;
 use model::catalog::{
-    Access, Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy,
-    Table, TableColumn, changed_meanwhile,
+    Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy, Table,
+    TableColumn, changed_meanwhile,
 };
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
@@ -120,7 +120,7 @@ impl Binder<'_> {
                 (None, None) => self.numbered_name(parent, &mut number),
             };
             number += 1;
-            let id = self.create_child(parent, name.clone(), label)?;
+            let id = self.create_child(parent, parent.id(), name.clone(), label)?;
             let Some(template) = template else {
                 if !subpartitions.is_empty() {
                     return Err(invalid_definition("subpartitions need a SUBPARTITION BY clause"));
@@ -164,11 +164,26 @@ impl Binder<'_> {
         if partitions.any(|it| it.label.is_some() || it.name.name.contains("_prt_")) { within } else { Vec::new() }
     }
 
-    /// It has its parent's owner. It has no grants, since copies could outlive those that they were made from.
-    fn create_child(&mut self, parent: &Parent, name: QualifiedName, label: Option<String>) -> Result<ObjectId> {
+    /// `source` is its parent, or the partition whose rows and checks it takes over. It has that one's owner, and of its
+    /// grants only those that any new table would have. Copies of the others could outlive their originals.
+    fn create_child(
+        &mut self,
+        parent: &Parent,
+        source: ObjectId,
+        name: QualifiedName,
+        label: Option<String>,
+    ) -> Result<ObjectId> {
         let id = self.fresh_object();
-        let owner = self.catalog.access(parent.id()).ok_or_else(changed_meanwhile)?.owner;
-        let access = Access::new(ObjectClass::Relation, owner);
+        let source = self.catalog.access(source).ok_or_else(changed_meanwhile)?;
+        let schema = self.catalog.schema_id(&name.schema);
+        let mut access = self.catalog.access_of_new(ObjectClass::Relation, source.owner, schema);
+        if let Some(grants) = &mut access.grants {
+            let kept = source.effective_grants();
+            for (grantee, given) in grants.clone().iter() {
+                let held = kept.iter().filter(|(role, _)| *role == grantee).map(|(_, held)| held).collect();
+                grants.revoke(grantee, given.difference(held));
+            }
+        }
         self.change(CatalogChange::Create(Relation::Partition(Arc::new(parent.named(id, name, label))), access))?;
         Ok(id)
     }
@@ -237,7 +252,7 @@ impl Binder<'_> {
             Some(label) => generated_name(parent, label),
             None => self.numbered_name(parent, &mut (parent.children().len() + 1)),
         };
-        let new = self.create_child(parent, name, first_label)?;
+        let new = self.create_child(parent, id, name, first_label)?;
         let bare = self.named_partition(new)?;
         let NamedPartition { mut checks, own, .. } = NamedPartition::clone(&*self.named_partition(id)?);
         checks.iter_mut().for_each(|check| check.id = self.fresh_object());
