@@ -44,7 +44,11 @@ pub trait Host: Send {
     fn begin_subtransaction(&mut self) -> Result<()>;
     fn end_subtransaction(&mut self, commits: bool);
     /// How many FOR loops over the rows of a write are running, here or in a caller. None may see its transaction end.
-    fn loops_over_writes(&mut self) -> &mut usize;
+    /// A host that runs no statement has none.
+    fn loops_over_writes(&self) -> usize {
+        0
+    }
+    fn set_loops_over_writes(&mut self, _: usize) {}
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
     fn notice(&mut self, notice: &SqlError);

@@ -82,7 +82,7 @@ impl Routines {
         }
         let _restore = Restore(ACTIVE.replace(Some((depth + 1, began))));
         let callee = sql::callee_of(catalog, routine, element)?;
-        let mut host = RowHost { evaluator: self.evaluator(), began, loops_over_writes: 0 };
+        let mut host = RowHost { evaluator: self.evaluator(), began };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
         Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
@@ -131,7 +131,6 @@ impl System for Routines {
 struct RowHost {
     evaluator: Arc<Evaluator>,
     began: Instant,
-    loops_over_writes: usize,
 }
 
 impl Host for RowHost {
@@ -156,10 +155,6 @@ impl Host for RowHost {
     }
 
     fn end_subtransaction(&mut self, _: bool) {}
-
-    fn loops_over_writes(&mut self) -> &mut usize {
-        &mut self.loops_over_writes
-    }
 
     fn end_transaction(&mut self, _: bool) -> BoxFuture<'_, Result<()>> {
         ready(Err(needs_session())).boxed()

@@ -99,11 +99,11 @@ impl Interpreter<'_> {
         self.host.begin_subtransaction()?;
         self.subtransactions_begun += 1;
         let number = self.subtransactions_begun;
-        let loops_over_writes = *self.host.loops_over_writes();
+        let loops_over_writes = self.host.loops_over_writes();
         let outcome = self.steps(&block.body).await;
         self.host.end_subtransaction(outcome.is_ok());
         let Err(exception) = outcome else { return outcome };
-        *self.host.loops_over_writes() = loops_over_writes;
+        self.host.set_loops_over_writes(loops_over_writes);
         let opened_inside = self.frame.slots.iter_mut().filter(|slot| slot.subtransactions_before >= number);
         opened_inside.for_each(|slot| slot.cursor = None);
         let catches = |handler: &&Handler| handler.conditions.iter().any(|condition| exception.matches(condition));
@@ -188,7 +188,8 @@ impl Interpreter<'_> {
         let mut remaining = Box::pin(self.iterations(kind, label)).await?;
         let is_own = |target: Option<&str>| target.is_none() || target == label;
         let is_over_write = matches!(&remaining, Remaining::Rows { cursor, .. } if cursor.is_of_write);
-        *self.host.loops_over_writes() += usize::from(is_over_write);
+        let loops_over_writes = self.host.loops_over_writes();
+        self.host.set_loops_over_writes(loops_over_writes + usize::from(is_over_write));
         let mut has_run = false;
         let mut ending = Flow::Next;
         while Box::pin(self.advance(&mut remaining)).await? {
@@ -203,7 +204,7 @@ impl Interpreter<'_> {
                 }
             }
         }
-        *self.host.loops_over_writes() -= usize::from(is_over_write);
+        self.host.set_loops_over_writes(loops_over_writes);
         match remaining {
             Remaining::While(_) => return Ok(ending),
             Remaining::Rows { targets, cursor } if !has_run => self.assign_row(&targets, cursor.nulls()).await?,

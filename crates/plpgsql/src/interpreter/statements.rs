@@ -99,7 +99,7 @@ impl Interpreter<'_> {
                 self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
             }
             Statement::Close(cursor) => *self.open_cursor(cursor)? = None,
-            Statement::EndTransaction { .. } if *self.host.loops_over_writes() > 0 => {
+            Statement::EndTransaction { .. } if self.host.loops_over_writes() > 0 => {
                 let message = "cannot perform transaction commands inside a cursor loop that is not read-only";
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }

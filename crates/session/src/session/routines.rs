@@ -450,8 +450,12 @@ impl Host for SessionHost<'_> {
         self.session.open_transaction().release(position);
     }
 
-    fn loops_over_writes(&mut self) -> &mut usize {
-        &mut self.session.routines.scope.loops_over_writes
+    fn loops_over_writes(&self) -> usize {
+        self.session.routines.scope.loops_over_writes
+    }
+
+    fn set_loops_over_writes(&mut self, loops: usize) {
+        self.session.routines.scope.loops_over_writes = loops;
     }
 
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>> {
