@@ -96,6 +96,8 @@ pub(crate) struct Binder<'a> {
     pub has_writes_in_with: bool,
     pub earlier_writes: EarlierWrites,
     pub referrers: Vec<Referrers>,
+    /// For each update, the columns of its new rows and of its old.
+    pub updated_rows: Vec<(Vec<Column>, Vec<Column>)>,
     /// Whether the write that is being bound changes one row at most, and has made all of its calls by then.
     pub writes_one_row: bool,
     pub relied_on: Vec<ObjectId>,
@@ -147,6 +149,7 @@ impl<'a> Binder<'a> {
             has_writes_in_with: false,
             earlier_writes: EarlierWrites::default(),
             referrers: Vec::new(),
+            updated_rows: Vec::new(),
             writes_one_row: false,
             relied_on: Vec::new(),
             continued_sequence: None,
@@ -215,8 +218,10 @@ impl<'a> Binder<'a> {
                 .map(|ty| ty.copied().unwrap_or(Type::Text))
                 .collect(),
         };
-        // One order for all statements, so that two of them alone cannot deadlock.
-        self.locks.sort_by_key(|(object, mode)| (*object, mode.rank()));
+        // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
+        // locks one only when it draws from it.
+        let catalog = self.environment.catalog();
+        self.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
         self.locks.dedup();
         Ok(Bound {
             statement,

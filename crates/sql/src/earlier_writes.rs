@@ -7,12 +7,11 @@
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Catalog, Index, Table};
-use model::{ColumnNumber, ObjectId, Result};
+use model::{ColumnNumber, ObjectId};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
 use crate::orphans::pick;
-use crate::refusal::refuse;
 use crate::scope::Field;
 
 #[derive(Default)]
@@ -22,8 +21,8 @@ pub(crate) struct EarlierWrites {
     latest: Option<ReturnedKeys>,
     /// Whether the write that is being bound is inside WITH.
     pub is_in_with: bool,
-    /// Whether it is an upsert that may change a key.
-    pub hides_old_keys: bool,
+    /// If it is an upsert there, each row as it was before. A row that was inserted stands for itself.
+    pub upserted: Option<Vec<Column>>,
 }
 
 /// The columns that a write returns last: `numbers` of its old rows, if it has any, and then of its new.
@@ -32,7 +31,6 @@ struct ReturnedKeys {
     numbers: Vec<ColumnNumber>,
     has_old: bool,
     has_new: bool,
-    hides_old_keys: bool,
 }
 
 struct EarlierWrite {
@@ -80,9 +78,7 @@ impl EarlierWrites {
         let of_row = |row| pick(table, row, &numbers);
         let outputs = old.into_iter().chain(new).flat_map(of_row).map(|key| ("key".to_owned(), key.into())).collect();
         let root = catalog.root_table(table.id).map_or(table.id, |root| root.id);
-        let hides_old_keys = self.hides_old_keys;
-        let keys = ReturnedKeys { root, numbers, has_old: old.is_some(), has_new: new.is_some(), hides_old_keys };
-        self.latest = Some(keys);
+        self.latest = Some(ReturnedKeys { root, numbers, has_old: old.is_some(), has_new: new.is_some() });
         outputs
     }
 
@@ -94,13 +90,12 @@ impl EarlierWrites {
         proposed: &Logical,
         wanted: Keys,
         names: &mut Columns,
-    ) -> Result<Vec<(Logical, Vec<Column>)>> {
+    ) -> Vec<(Logical, Vec<Column>)> {
         let root = catalog.root_table(table.id).map_or(table.id, |root| root.id);
         let EarlierWrites { writes, is_in_with, .. } = self;
         let mut found = Vec::new();
         for write in writes.iter().filter(|it| it.keys.root == root && (*is_in_with || it.is_read_by(proposed))) {
-            let ReturnedKeys { numbers, has_old, has_new, hides_old_keys, .. } = &write.keys;
-            refuse(*hides_old_keys, "ON CONFLICT after another of the same statement that changes a key of its table")?;
+            let ReturnedKeys { numbers, has_old, has_new, .. } = &write.keys;
             let row = match wanted {
                 Keys::Freed if *has_old => &write.columns[..numbers.len()],
                 Keys::Taken if *has_new => &write.columns[write.columns.len() - numbers.len()..],
@@ -111,6 +106,6 @@ impl EarlierWrites {
             let values = key.columns.iter().unique().filter_map(of_number).collect();
             found.push((Logical::CteScan { cte: write.cte, columns }, values));
         }
-        Ok(found)
+        found
     }
 }

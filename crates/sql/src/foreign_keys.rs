@@ -6,17 +6,23 @@
 //!
 //! Invariant: no statement succeeds that leaves a row which PostgreSQL's CASCADE, SET NULL or SET DEFAULT would change.
 
+use std::sync::Arc;
+
 use expr::{Column, CompareOp, Expr};
-use model::Result;
 use model::catalog::Table;
+use model::{ColumnNumber, Result};
 use plan::logical::Logical;
 
-use crate::Target;
 use crate::binder::Binder;
 use crate::on_conflict::refuse_rows;
 use crate::orphans::{Orphans, Referrers, all_equal, pick, refusal};
 use crate::scalar::not;
 use crate::scope::columns_of;
+
+fn differ(old: &[Column], new: &[Column]) -> Result<Expr> {
+    let same = |(old, new): (&Column, &Column)| expr::compare(CompareOp::NotDistinct, (*old).into(), (*new).into());
+    Ok(not(Expr::all(old.iter().zip(new).map(same).collect::<Result<Vec<_>>>()?)))
+}
 
 impl Binder<'_> {
     /// Takes a write that outputs the `old` rows of a table, and the `new` ones if it is an UPDATE.
@@ -27,6 +33,7 @@ impl Binder<'_> {
         old: &[Column],
         new: Option<&[Column]>,
     ) -> Result<Logical> {
+        self.updated_rows.extend(new.map(|new| (new.to_vec(), old.to_vec())));
         let catalog = self.catalog.clone();
         for (child, foreign) in catalog.foreign_keys_to(table.id) {
             let options = foreign.options;
@@ -37,47 +44,76 @@ impl Binder<'_> {
             if !action.changes_rows() || new_keys.as_ref() == Some(&keys) {
                 continue;
             }
-            let (children, source) = self.scan(child, None);
-            let values = pick(child, &columns_of(&source.fields), &foreign.columns);
+            let (children, values) = self.read_columns(child, &foreign.columns);
             // PostgreSQL would not have accepted a key whose columns cannot be compared.
             let Ok(refers) = all_equal(&keys, &values) else { continue };
             self.relied_on.push(foreign.id);
             let mark;
-            (plan, mark) = self.mark_matches(plan, Logical::Scan(children), refers);
+            (plan, mark) = self.mark_matches(plan, children, refers);
             let mut acts = vec![mark.into()];
-            if let Some(new_keys) = new_keys {
-                let same = |(old, new): (Column, Column)| expr::compare(CompareOp::NotDistinct, old.into(), new.into());
-                acts.push(not(Expr::all(keys.into_iter().zip(new_keys).map(same).collect::<Result<Vec<_>>>()?)));
-            } else if let Some(parent) = catalog.get(foreign.table).and_then(|it| catalog.table_of(it)) {
-                let orphans = Orphans { child: child.clone(), parent, foreign: foreign.clone() };
+            acts.extend(new_keys.map(|new_keys| differ(&keys, &new_keys)).transpose()?);
+            let refusal = refusal(child, foreign, event, action);
+            plan = refuse_rows(plan, Expr::all(acts), &refusal)?;
+            if let Some(parent) = catalog.get(foreign.table).and_then(|it| catalog.table_of(it)) {
+                let orphans = Orphans { child: child.clone(), parent, foreign: foreign.clone(), refusal };
                 self.referrers.push(Referrers { mark, orphans });
             }
-            plan = refuse_rows(plan, Expr::all(acts), &refusal(child, foreign, event, action))?;
         }
         Ok(plan)
     }
 
-    /// Leaves it to the session to check the foreign keys of the tables that the statement writes. That would miss a row
-    /// which is deleted and then inserted again, so it is not done if the statement stores rows in the other table.
-    pub fn defer_referential_checks(&mut self, root: &mut Logical, targets: &mut [Target]) {
-        let root_of = |table: &Table| self.catalog.root_table(table.id).map(|root| root.id);
+    fn read_columns(&mut self, table: &Arc<Table>, numbers: &[ColumnNumber]) -> (Logical, Vec<Column>) {
+        let (scan, source) = self.scan(table, None);
+        (Logical::Scan(scan), pick(table, &columns_of(&source.fields), numbers))
+    }
+
+    /// Leaves it to the session to check the foreign keys of the tables that the statement writes.
+    pub fn defer_referential_checks(&mut self, root: &mut Logical) -> Result<()> {
+        let catalog = self.catalog.clone();
+        let root_of = |table: &Table| catalog.root_table(table.id).map(|root| root.id);
         for Referrers { mark, orphans } in std::mem::take(&mut self.referrers) {
             let parent = root_of(&orphans.parent);
-            let mut stores_parents = false;
-            root.visit(&mut |node| {
-                stores_parents |= matches!(node, Logical::Insert { table, .. } if root_of(table) == parent)
-            });
-            let writes_children = targets.iter().any(|target| target.root == orphans.child.id);
-            let target = targets.iter_mut().find(|target| Some(target.root) == parent);
-            let Some(target) = target.filter(|_| writes_children && !stores_parents) else { continue };
-            target.orphans.push(orphans);
-            root.visit_mut(&mut |node| {
-                if let Logical::Filter { predicate, .. } = node
-                    && predicate.columns().contains(&mark.id)
-                {
-                    *predicate = Expr::TRUE;
+            let writes_children = self.targets.iter().any(|target| target.root == orphans.child.id);
+            let target = self.targets.iter().position(|target| Some(target.root) == parent);
+            let Some(target) = target.filter(|_| writes_children) else { continue };
+            let mut outcome = Ok(());
+            root.visit_mut(&mut |node| match node {
+                Logical::Filter { predicate, .. } if predicate.columns().contains(&mark.id) => *predicate = Expr::TRUE,
+                Logical::Insert { table, values, .. } if root_of(table) == parent && outcome.is_ok() => {
+                    let stored = (table.clone(), values.clone());
+                    outcome = self.refuse_reused_keys(node.take(), stored, &orphans).map(|plan| *node = plan);
                 }
+                _ => {}
             });
+            outcome?;
+            self.targets[target].orphans.push(orphans);
         }
+        Ok(())
+    }
+
+    /// A key that is removed and stored again leaves no orphans, though its action was due. So this refuses a row that
+    /// takes over a key which was referred to.
+    fn refuse_reused_keys(
+        &mut self,
+        mut insert: Logical,
+        (table, row): (Arc<Table>, Vec<Column>),
+        Orphans { child, parent, foreign, refusal }: &Orphans,
+    ) -> Result<Logical> {
+        let keys = pick(&table, &row, &foreign.referenced);
+        let mut is_reused = Vec::new();
+        if let Some((_, old)) = self.updated_rows.iter().find(|(new, _)| *new == row) {
+            let old_keys = pick(&table, old, &foreign.referenced);
+            if old_keys == keys {
+                return Ok(insert);
+            }
+            is_reused.push(differ(&old_keys, &keys)?);
+        }
+        for (other, numbers) in [(parent, &foreign.referenced), (child, &foreign.columns)] {
+            let (others, values) = self.read_columns(other, numbers);
+            let mark;
+            (insert, mark) = self.mark_matches(insert, others, all_equal(&keys, &values)?);
+            is_reused.push(mark.into());
+        }
+        refuse_rows(insert, Expr::all(is_reused), refusal)
     }
 }

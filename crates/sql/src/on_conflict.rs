@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Constraint, Index, Privileges, Table, Timing};
 use model::{LockMode, Result, Since, SqlError, SqlState, Type, Value};
@@ -60,7 +60,7 @@ fn keys_of(values: &[Column]) -> Vec<Expr> {
 /// The keys that a clause means, which are hints too if it names none. Of several over the same columns, the strictest will do.
 fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
     let named: Vec<_> = match arbiter {
-        Arbiter::Any => table.keys().collect(),
+        Arbiter::Any => table.keys().sorted_by_key(|key| !table.enforces(key)).collect(),
         Arbiter::Columns(names) => {
             let number = |name: &String| Ok(table.columns[column_position(table, name)?].number);
             let numbers = names.iter().map(number).collect::<Result<std::collections::BTreeSet<_>>>()?;
@@ -154,7 +154,7 @@ impl Binder<'_> {
         key: &Index,
         proposed: &Logical,
         wanted: Keys,
-    ) -> Result<Vec<(Logical, Vec<Column>)>> {
+    ) -> Vec<(Logical, Vec<Column>)> {
         self.earlier_writes.keys(&self.catalog, (table, key), proposed, wanted, &mut self.columns)
     }
 
@@ -166,7 +166,7 @@ impl Binder<'_> {
         (table, key): (&Table, &Index),
         proposed: &Logical,
     ) -> Result<Logical> {
-        for (freed, values) in self.earlier_keys(table, key, proposed, Keys::Freed)? {
+        for (freed, values) in self.earlier_keys(table, key, proposed, Keys::Freed) {
             scan = scan.join(JoinKind::Anti, freed, conflict(key, &of_key(table, key, row), &values)?);
         }
         Ok(scan)
@@ -178,7 +178,7 @@ impl Binder<'_> {
             let stored = columns_of(&stored.fields);
             let scan = self.without_freed_keys(Logical::Scan(scan), &stored, (table, key), &rows.plan)?;
             let mut taken = vec![(scan, of_key(table, key, &stored))];
-            taken.extend(self.earlier_keys(table, key, &rows.plan, Keys::Taken)?);
+            taken.extend(self.earlier_keys(table, key, &rows.plan, Keys::Taken));
             for (plan, values) in taken {
                 let conflicts = conflict(key, &of_key(table, key, &rows.values), &values)?;
                 rows.plan = rows.plan.join(JoinKind::Anti, plan, conflicts);
@@ -190,10 +190,10 @@ impl Binder<'_> {
         self.store_rows(rows, table)
     }
 
-    /// Keeps the rows that conflict with no earlier one, and drops those that conflict with a row that is kept.
+    /// Keeps the rows that conflict with no earlier one that is kept.
     ///
-    /// With several keys, a row may conflict only with rows that are dropped. Whether it is kept then depends on a chain of
-    /// any length, so that is refused.
+    /// Each key in turn drops the repetitions among the rows that are left. With several keys, a row may so be dropped only
+    /// for one that a later key drops. Whether it is kept then depends on a chain of any length, so that is refused.
     fn first_of_each_key(&mut self, table: &Table, rows: NewRows, keys: &[&Index]) -> Result<NewRows> {
         let NewRows { mut plan, values, order } = rows;
         // All the windows must agree on one order.
@@ -201,32 +201,32 @@ impl Binder<'_> {
         if keys.len() > 1 {
             total_order.extend(keys.iter().flat_map(|key| keys_of(&of_key(table, key, &values))).map(ascending));
         }
-        let mut places = Vec::new();
+        let mut is_left = Vec::new();
         for key in keys {
             let key_values = of_key(table, key, &values);
+            let mut group = keys_of(&key_values);
+            group.extend((!is_left.is_empty()).then(|| Expr::all(is_left.clone())));
             let number;
-            (plan, number) =
-                self.number_rows(plan, WindowFunction::RowNumber, keys_of(&key_values), total_order.clone());
+            (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, group, total_order.clone());
             let is_later = expr::compare(CompareOp::Gt, number.clone(), Expr::bigint(1))?;
-            let repeats = Expr::all(vec![is_later, can_conflict(key, &key_values)]);
-            total_order.push(ascending(number.clone()));
-            places.push((key_values, number, repeats));
+            is_left.push(not(Expr::all(vec![is_later, can_conflict(key, &key_values)])));
+            total_order.push(ascending(number));
         }
-        let is_kept = Expr::all(places.iter().map(|(.., repeats)| not(repeats.clone())).collect());
+        let is_kept = Expr::all(is_left);
         if keys.len() == 1 {
             return Ok(NewRows { plan: plan.filter(is_kept), values, order });
         }
         let one_if_kept =
             Expr::Case { branches: vec![(is_kept.clone(), Expr::bigint(1))], otherwise: Expr::bigint(0).into() };
         let mut branches = vec![(is_kept, Expr::TRUE)];
-        for (key_values, number, repeats) in places {
-            let first = WindowFunction::FirstValue(one_if_kept.clone());
-            let of_first;
-            (plan, of_first) = self.number_rows(plan, first, keys_of(&key_values), vec![ascending(number)]);
-            branches.push((
-                Expr::all(vec![repeats, expr::compare(CompareOp::Eq, of_first, Expr::bigint(1))?]),
-                Expr::FALSE,
-            ));
+        for key in keys {
+            let key_values = of_key(table, key, &values);
+            let any_kept = Aggregate::new(AggregateFunction::Max, vec![one_if_kept.clone()], Type::Int8);
+            let so_far;
+            (plan, so_far) =
+                self.number_rows(plan, WindowFunction::Aggregate(any_kept), keys_of(&key_values), total_order.clone());
+            let follows_a_kept_row = expr::compare(CompareOp::Eq, so_far, Expr::bigint(1))?;
+            branches.push((Expr::all(vec![follows_a_kept_row, can_conflict(key, &key_values)]), Expr::FALSE));
         }
         let chain =
             SqlError::unsupported("ON CONFLICT DO NOTHING of rows that conflict in a chain through several keys");
@@ -245,7 +245,7 @@ impl Binder<'_> {
         self.lock(table.id, LockMode::Modify);
         self.require_on_rows(table.id, Privileges::UPDATE);
         let NewRows { mut plan, values, order } = rows;
-        for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken)? {
+        for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken) {
             let conflicts = conflict(key, &of_key(table, key, &values), &taken_values)?;
             let (marked, is_taken) = self.mark_matches(plan, taken, conflicts);
             plan = refuse_rows(marked, is_taken.into(), &affected_twice())?;
@@ -272,12 +272,6 @@ impl Binder<'_> {
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }
-                let changes_a_key = |(position, value): (&usize, &Expr)| {
-                    let number = table.columns[*position].number;
-                    let is_same = key.columns.contains(&number) && *value == branch.column(values[*position]).into();
-                    !is_same && table.keys().any(|other| other.columns.contains(&number))
-                };
-                self.earlier_writes.hides_old_keys = assigned.iter().any(changes_a_key);
                 let address = address.in_branch(&branch);
                 let found = Found { plan, table: table.clone(), address, if_repeated: Some(affected_twice()) };
                 self.replace_rows(found, table, branch.columns(&old), assigned)?
@@ -289,9 +283,16 @@ impl Binder<'_> {
                     checks.push(Check { violated: branch.column(is_followed).into(), error: affected_twice() });
                 }
             });
-            split.add(write, [columns_of(&row.fields), branch.columns(&ordinals)].concat());
+            let before = match action {
+                _ if !self.earlier_writes.is_in_with => Vec::new(),
+                UPDATE => branch.columns(&old),
+                _ => columns_of(&row.fields),
+            };
+            split.add(write, [columns_of(&row.fields), branch.columns(&ordinals), before].concat());
         }
         let (plan, mut values) = self.rejoin(split);
+        let before = values.split_off(table.columns.len() + ordinals.len());
+        self.earlier_writes.upserted = self.earlier_writes.is_in_with.then_some(before);
         let ordinals = values.split_off(table.columns.len());
         let order =
             order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();

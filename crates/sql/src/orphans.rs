@@ -1,4 +1,4 @@
-//! Queries that tell whether a DELETE has left rows which refer to the deleted ones.
+//! Queries that tell whether a statement has left rows which refer to the keys that it has removed.
 //!
 //! A foreign key is not enforced, so some rows may have referred to nothing all along. One query therefore lists the values
 //! that refer to nothing now, and another looks for those among the keys that were there before.
@@ -19,11 +19,12 @@ pub struct Orphans {
     pub(crate) child: Arc<Table>,
     pub(crate) parent: Arc<Table>,
     pub(crate) foreign: ForeignKey,
+    pub(crate) refusal: SqlError,
 }
 
-/// A DELETE's join to a table that refers to its rows.
+/// A write's join to a table that refers to its rows.
 pub(crate) struct Referrers {
-    /// Whether a deleted row is referred to.
+    /// Whether a deleted or updated row is referred to.
     pub mark: Column,
     pub orphans: Orphans,
 }
@@ -77,7 +78,6 @@ impl Orphans {
         let listed = Logical::Values { rows: rows.into_iter().map(literals).collect(), columns: values.clone() };
         let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
         let found = parents.join(JoinKind::Semi, listed, all_equal(&keys, &values)?);
-        let error = refusal(&self.child, &self.foreign, "DELETE", self.foreign.options.on_delete);
-        Ok(Assertion::empty(found, columns, error))
+        Ok(Assertion::empty(found, columns, self.refusal.clone()))
     }
 }

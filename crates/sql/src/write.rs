@@ -186,7 +186,6 @@ impl Binder<'_> {
                 let mut order = Vec::new();
                 let mut old = None;
                 binder.earlier_writes.is_in_with = !is_for_client;
-                binder.earlier_writes.hides_old_keys = false;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
                         let is_ordered = is_for_client && returning.is_some();
@@ -197,6 +196,7 @@ impl Binder<'_> {
                             Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
                             None => binder.store_rows(rows, &table)?,
                         };
+                        old = binder.earlier_writes.upserted.take();
                         binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
                         rows.plan
@@ -263,16 +263,16 @@ impl Binder<'_> {
         &mut self,
         verb: WriteVerb,
         table: Arc<Table>,
-        rows: Rows,
+        mut rows: Rows,
         returning: bool,
     ) -> Result<Statement> {
-        let mut query = self.finish(rows)?;
+        self.defer_referential_checks(&mut rows.plan)?;
+        let query = self.finish(rows)?;
         if self.has_writes_in_with && query.root.export().is_some() {
             return Err(SqlError::unsupported("writing to files in a statement that has writes in WITH"));
         }
         let changes = std::mem::take(&mut self.changes);
         let mut targets = std::mem::take(&mut self.targets);
-        self.defer_referential_checks(&mut query.root, &mut targets);
         targets.iter_mut().for_each(|target| target.is_one_row = self.writes_one_row && !self.has_writes_in_with);
         // No part of a statement sees the rows that another part writes.
         targets.iter_mut().filter(|_| self.has_writes_in_with).for_each(|target| target.arbiters.clear());

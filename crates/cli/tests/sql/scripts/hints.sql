@@ -39,6 +39,25 @@ DELETE FROM tree WHERE id = 2;
 DELETE FROM tree WHERE id >= 3;
 DELETE FROM tree RETURNING above IS NULL AND id IS NULL;
 
+-- A statement may see to the rows that refer to a key itself.
+WITH moved AS (UPDATE child SET parent = 101 WHERE parent = 1) UPDATE parent SET id = 101 WHERE id = 1;
+WITH gone AS (DELETE FROM child WHERE parent = 2), new AS (INSERT INTO parent VALUES (300)) DELETE FROM parent WHERE id = 2;
+CREATE TABLE staff (id int PRIMARY KEY, boss int REFERENCES staff ON DELETE CASCADE ON UPDATE CASCADE, n int);
+INSERT INTO staff VALUES (1, NULL), (2, 1), (3, 2), (4, 3), (5, 1), (6, 5);
+-- expect: 0A000
+UPDATE staff SET id = 9 WHERE id = 2;
+-- expect: 0A000
+UPDATE staff SET id = 5 - id WHERE id IN (2, 3);
+-- expect: 0A000
+WITH gone AS (DELETE FROM staff WHERE id = 2 RETURNING *) INSERT INTO staff SELECT * FROM gone;
+-- expect: 0A000
+WITH gone AS (DELETE FROM staff WHERE id = 2 RETURNING id) UPDATE staff SET id = (TABLE gone) WHERE id = 6;
+WITH gone AS (DELETE FROM staff WHERE id = 2) UPDATE staff SET boss = 1 WHERE boss = 2;
+MERGE INTO staff USING (VALUES (1), (5), (6), (7)) s (id) ON staff.id = s.id
+WHEN MATCHED AND s.id = 1 THEN UPDATE SET n = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1);
+UPDATE staff SET id = id + 100, boss = boss + 100;
+SELECT * FROM staff ORDER BY id;
+
 CREATE TABLE day (n int, part int, PRIMARY KEY (n, part)) PARTITION BY RANGE (n);
 CREATE TABLE day_1 PARTITION OF day FOR VALUES FROM (0) TO (10);
 CREATE TABLE event (id serial PRIMARY KEY, n int, part int);
@@ -62,6 +81,7 @@ SELECT (SELECT count(*) FROM event), (SELECT count(*) FROM remark), (SELECT coun
 CREATE TABLE shipper (id serial PRIMARY KEY, email text UNIQUE);
 INSERT INTO shipper (email) VALUES ('a'), ('b'), ('a'), (NULL), (NULL) ON CONFLICT DO NOTHING RETURNING email;
 INSERT INTO shipper VALUES (1, 'z'), (10, 'b'), (11, 'c') ON CONFLICT DO NOTHING RETURNING *;
+INSERT INTO shipper VALUES (20, 'm'), (20, 'n'), (21, 'n'), (21, 'o'), (22, 'o'), (23, 'm') ON CONFLICT DO NOTHING RETURNING *;
 CREATE TABLE scattered (code int UNIQUE) DISTRIBUTED RANDOMLY;
 INSERT INTO scattered SELECT i % 5 FROM generate_series(1, 20) i ON CONFLICT DO NOTHING;
 BEGIN ISOLATION LEVEL REPEATABLE READ;

@@ -31,8 +31,9 @@ INSERT INTO person VALUES (1, 'x'), (3, 'b'), (4, 'd'), (4, 'e'), (5, 'd'), (4, 
 INSERT INTO person VALUES (9, 'a') ON CONFLICT (id) DO NOTHING;
 INSERT INTO person VALUES (9, 'a'), (NULL, 'n'), (NULL, NULL), (NULL, NULL) ON CONFLICT (mail) DO UPDATE SET visits = person.visits + 1 RETURNING *;
 -- The second is dropped for the first, which lets the third in.
--- expect: 0A000
 INSERT INTO person VALUES (20, 'p'), (20, 'q'), (21, 'q') ON CONFLICT DO NOTHING;
+-- expect: 0A000
+INSERT INTO person VALUES (22, 'r'), (23, 'r'), (23, 's') ON CONFLICT DO NOTHING;
 SELECT * FROM person ORDER BY id, mail;
 CREATE TABLE cell (x int, y int, v int, UNIQUE NULLS NOT DISTINCT (x, y));
 INSERT INTO cell VALUES (1, NULL, 1), (1, NULL, 2), (NULL, NULL, 3) ON CONFLICT (y, x) DO NOTHING;
