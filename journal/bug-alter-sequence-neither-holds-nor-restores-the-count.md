@@ -6,4 +6,4 @@
   caller's transaction if there is one, and otherwise for that moment.
 - **Tests.** `bugs/wrong/alter-sequence-neither-holds-nor-restores-the-count.py`; `sql/scripts/what_a_write_sees.sql`.
 - **Cost.** One more commit for each ALTER SEQUENCE. DDL on a sequence waits for the open writers that have drawn from it, as in PostgreSQL.
-  `lock_timeout` does not end the wait of `nextval`. Format: the field `Count::txn`.
+  Format: the fields `txn`, `session` and `patience` of `Count`.

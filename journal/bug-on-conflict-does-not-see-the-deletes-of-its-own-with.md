@@ -5,4 +5,4 @@
 - **Fix.** A write inside WITH returns its old and new keys after its RETURNING list (`sql/src/earlier_writes.rs`). ON CONFLICT takes the freed keys
   out of its scan, and conflicts with the taken ones. As in PostgreSQL, a write that nothing reads counts as later.
 - **Tests.** `bugs/lost/on-conflict-does-not-see-the-deletes-of-its-own-with.py`; `sql/scripts/what_a_write_sees.sql`.
-- **Cost.** One more join for each such write. ON CONFLICT after an upsert of the same statement and table that changes a key is refused (0A000).
+- **Cost.** One more join for each such write.

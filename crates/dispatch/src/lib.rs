@@ -44,7 +44,7 @@ pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, UnconfirmedKeys, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use rows::{Delivery, Field, Fields, Rows, Spool};
-pub use sequences::{DrawnValues, SequenceUser};
+pub use sequences::{DrawnValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
 pub use statistics::{Statistics, Storages};
 pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use executor::UseSequence;
 use interconnect::Network;
-use leader::{CounterOperation, SequenceRef};
+use leader::{CounterOperation, Drawer, LeaderHandle, SequenceRef};
 use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
 use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -26,6 +26,18 @@ pub struct SequenceUser {
     pub role: RoleId,
     pub is_read_only: bool,
     pub drawn: Arc<Mutex<DrawnValues>>,
+    pub own: Arc<OwnSequences>,
+}
+
+/// What a session's transaction has done to sequences by now. A query may be older than that, as a cursor's is, and must
+/// not go on with a counter that ALTER SEQUENCE has left behind.
+#[derive(Default)]
+pub struct OwnSequences {
+    drawer: tokio::sync::watch::Sender<Drawer>,
+    defined: Mutex<HashMap<ObjectId, Arc<Sequence>>>,
+    /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
+    /// overtake each other, which would leave `currval` with a value that was not the last.
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// The queries that are running, by their numbers.
@@ -35,9 +47,6 @@ pub(crate) struct SequenceServer(Mutex<HashMap<u64, Arc<Served>>>);
 struct Served {
     view: ReadView,
     user: SequenceUser,
-    /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
-    /// overtake each other, which would leave `currval` with a value that was not the last.
-    turn: tokio::sync::Mutex<()>,
     /// A request that still waited for a sequence's lock would keep its transaction from ending.
     ended: CancellationToken,
 }
@@ -67,12 +76,7 @@ impl SequenceServer {
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        let served = Served {
-            view: view.clone(),
-            user: user.clone(),
-            turn: Default::default(),
-            ended: CancellationToken::new(),
-        };
+        let served = Served { view: view.clone(), user: user.clone(), ended: CancellationToken::new() };
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
     }
@@ -101,7 +105,7 @@ impl Served {
     async fn next(&self, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
         let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
         self.check_writable(sequence, "nextval()")?;
-        let _turn = self.turn.lock().await;
+        let _turn = self.user.own.turn.lock().await;
         let (runs, position) = self.count(sequence, CounterOperation::Advance(count)).await?;
         self.remember(id, position.last_value);
         self.user.drawn.lock().latest = Some(id);
@@ -119,7 +123,7 @@ impl Served {
             let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({bounds})");
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
-        let _turn = self.turn.lock().await;
+        let _turn = self.user.own.turn.lock().await;
         self.count(sequence, CounterOperation::Set(position)).await?;
         if position.is_called {
             self.remember(id, value);
@@ -167,25 +171,45 @@ impl Served {
     }
 
     async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
-        self.view.leader.use_sequence(self.view.name_of(sequence), operation, self.view.txn).await
+        let mut drawers = self.user.own.drawer.subscribe();
+        loop {
+            let drawer = *drawers.borrow_and_update();
+            let counted = self.view.leader.use_sequence(self.user.own.name_of(sequence.id), operation, drawer);
+            // A request from before its transaction began would wait for that transaction's own ALTER SEQUENCE.
+            let may_repeat = drawer.txn.is_none() && matches!(operation, CounterOperation::Advance(_));
+            let has_begun = async { drawers.wait_for(|drawer| drawer.txn.is_some()).await.is_ok() };
+            tokio::select! {
+                biased;
+                outcome = counted => return outcome,
+                true = has_begun, if may_repeat => {}
+            }
+        }
     }
 }
 
-impl ReadView {
-    fn name_of(&self, sequence: &Arc<Sequence>) -> SequenceRef {
-        let defines_it = |change: &CatalogChange| match change {
-            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.id() == sequence.id,
-            _ => false,
-        };
-        let is_own = self.work.catalog.iter().any(defines_it);
-        if is_own { SequenceRef::Own(sequence.clone()) } else { SequenceRef::Committed(sequence.id) }
+impl OwnSequences {
+    /// Call whenever the transaction may have changed. `changes` are all that it has made to the catalog.
+    pub fn follow(&self, drawer: Drawer, changes: &[CatalogChange]) {
+        let defined = changes.iter().filter_map(|change| match change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.as_sequence(),
+            _ => None,
+        });
+        *self.defined.lock() = defined.map(|sequence| (sequence.id, sequence.clone())).collect();
+        self.drawer.send_replace(drawer);
     }
 
-    /// Starts the counter of `new`, which is about to replace `old`, where that of `old` stands. The transaction has
-    /// locked the sequence, so nobody else moves either.
-    pub async fn continue_sequence(&self, old: &Arc<Sequence>, new: &Arc<Sequence>) -> Result<()> {
-        let (_, position) = self.leader.use_sequence(self.name_of(old), CounterOperation::Read, self.txn).await?;
-        let new = SequenceRef::Own(new.clone());
-        self.leader.use_sequence(new, CounterOperation::Set(position), self.txn).await.map(drop)
+    fn name_of(&self, id: ObjectId) -> SequenceRef {
+        self.defined.lock().get(&id).cloned().map_or(SequenceRef::Committed(id), SequenceRef::Own)
+    }
+
+    /// Starts the counter of a new definition where that of the old one stands. The transaction has locked the sequence,
+    /// so no other session moves either.
+    pub async fn continue_as(&self, new: &Arc<Sequence>, leader: &LeaderHandle) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let drawer = *self.drawer.borrow();
+        let (_, position) = leader.use_sequence(self.name_of(new.id), CounterOperation::Read, drawer).await?;
+        leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), drawer).await?;
+        self.defined.lock().insert(new.id, new.clone());
+        Ok(())
     }
 }

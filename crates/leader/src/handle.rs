@@ -23,7 +23,7 @@ use crate::locator::{RETRY_PAUSE, no_leader};
 use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
-use crate::{CounterOperation, Lease, Locator, SequenceRef};
+use crate::{CounterOperation, Drawer, Lease, Locator, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
@@ -191,9 +191,10 @@ impl LeaderHandle {
         &self,
         sequence: SequenceRef,
         operation: CounterOperation,
-        txn: Option<TxnId>,
+        Drawer { txn, session, patience }: Drawer,
     ) -> Result<(Vec<Run>, Position)> {
-        let request = |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn };
+        let request =
+            |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, patience };
         if !matches!(operation, CounterOperation::Set(_)) {
             return Ok(self.ask(request).await?.0);
         }

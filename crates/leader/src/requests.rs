@@ -11,13 +11,15 @@ use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::catalog::{Position, Role, Run, Table};
-use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, RoleId, SegmentId, SqlError, StorageId, Term, TxnId};
+use model::{
+    CommitNumber, LockMode, Lockable, ObjectId, Result, RoleId, SegmentId, SqlError, SqlState, StorageId, Term, TxnId,
+};
 use protocol::{LayoutChange, TxnStatus};
 use tokio::sync::{RwLock, watch};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
 use crate::row_counts::RowCountUpdate;
-use crate::sequences::{CounterOperation, SequenceRef};
+use crate::sequences::{CounterOperation, Drawer, SequenceRef};
 use crate::server::{News, Server};
 
 /// No statement needs more ids of one kind.
@@ -266,11 +268,16 @@ requests! {
     "leader.resolve": Resolve { txn: TxnId } -> TxnStatus = |server, _| { server.leader.resolve(txn).await }
 
     /// Drawing values twice only skips some. Setting the count must not be repeated, since others may have drawn meanwhile.
-    "leader.count": Count { sequence: SequenceRef, operation: CounterOperation, txn: Option<TxnId> }
-        -> (Vec<Run>, Position) = |server, table| {
+    "leader.count": Count {
+        sequence: SequenceRef,
+        operation: CounterOperation,
+        txn: Option<TxnId>,
+        session: Option<TxnId>,
+        patience: Option<Duration>
+    } -> (Vec<Run>, Position) = |server, table| {
         let _own_transaction = match (&sequence, operation) {
             (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
-            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn).await?,
+            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, Drawer { txn, session, patience }).await?,
         };
         server.counters.run(sequence, operation, txn).await
     }
@@ -294,17 +301,26 @@ async fn keep_definition(
     server: &Server,
     table: &LeaseTable,
     sequence: ObjectId,
-    txn: Option<TxnId>,
+    Drawer { txn, session, patience }: Drawer,
 ) -> Result<Option<Transaction>> {
     // A query may outlast its transaction, as that of a cursor does.
     if let Some(Ok(transaction)) = txn.map(|txn| table.transaction(txn))
         && let Some(transaction) = &*transaction.read().await
     {
-        return transaction.lock(sequence, LockMode::Append).await.map(|()| None);
+        return lock_sequence(transaction, sequence, patience).await.map(|()| None);
     }
     let transaction = server.leader.begin();
-    transaction.lock(sequence, LockMode::Append).await?;
+    if !transaction.try_lock(sequence.into(), LockMode::Append) {
+        session.inspect(|session| transaction.pair_with(*session));
+        lock_sequence(&transaction, sequence, patience).await?;
+    }
     Ok(Some(transaction))
+}
+
+async fn lock_sequence(transaction: &Transaction, sequence: ObjectId, patience: Option<Duration>) -> Result<()> {
+    let granted = tokio::task::unconstrained(transaction.lock(sequence, LockMode::Append));
+    let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
 }
 
 async fn find_routes(

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use coordinator::{Changes, Leader, LocalLog};
 use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, SequenceOptions};
@@ -49,6 +50,16 @@ pub(crate) struct Counters {
     counts: Mutex<HashMap<ObjectId, Arc<Generations>>>,
     /// The counters whose definitions had not committed when they were used, each with the transaction that made it.
     provisional: Mutex<BTreeMap<Counter, TxnId>>,
+}
+
+/// Who uses a sequence, and so may have to wait for another's ALTER SEQUENCE.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Drawer {
+    pub txn: Option<TxnId>,
+    /// The holder of its advisory locks.
+    pub session: Option<TxnId>,
+    /// Its `lock_timeout`.
+    pub patience: Option<Duration>,
 }
 
 type Generations = tokio::sync::Mutex<HashMap<u64, Count>>;

@@ -376,3 +376,56 @@ async fn a_write_that_gives_up_waiting_for_a_sequence_keeps_no_lock() {
     second.run("UPDATE t SET n = nextval('s'); COMMIT").await;
     assert_eq!(first.value("SELECT nextval('s')").await, "201");
 }
+
+#[tokio::test]
+async fn a_cursor_that_draws_values_follows_its_own_transactions_alter_sequence() {
+    let (_cluster, session, _) = two_sessions().await;
+    session
+        .run("CREATE SEQUENCE s; CREATE TABLE big AS SELECT repeat('x', 200) w FROM generate_series(1, 200000)")
+        .await;
+    let mut last = 0;
+    for before in ["SELECT 1", "INSERT INTO t VALUES (0, 0)"] {
+        session.run(&format!("BEGIN; {before}; DECLARE c CURSOR FOR SELECT nextval('s'), w FROM big")).await;
+        session.run("MOVE 1 c; ALTER SEQUENCE s INCREMENT 1; MOVE ALL c; COMMIT").await;
+        let next: u64 = session.value("SELECT nextval('s')").await.parse().unwrap();
+        assert!(next > last + 200_000, "{next} was given before");
+        last = next;
+    }
+}
+
+#[tokio::test]
+async fn truncate_holds_no_sequence_while_it_waits_for_a_writer_that_needs_it() {
+    let (_cluster, writer, truncating) = two_sessions().await;
+    writer.run("CREATE SEQUENCE s; CREATE TABLE late (id int DEFAULT nextval('s'))").await;
+    writer.run("ALTER SEQUENCE s OWNED BY late.id").await;
+    writer.run("BEGIN; DELETE FROM late").await;
+    let write = async {
+        await_a_waiter(&writer).await;
+        writer.run("INSERT INTO late DEFAULT VALUES; COMMIT").await;
+    };
+    tokio::join!(truncating.run("TRUNCATE late RESTART IDENTITY"), write);
+}
+
+#[tokio::test]
+async fn a_wait_for_a_sequence_ends_with_lock_timeout_or_a_deadlock() {
+    let (_cluster, drawing, altering) = two_sessions().await;
+    drawing.run("CREATE SEQUENCE s").await;
+    altering.run("BEGIN; ALTER SEQUENCE s INCREMENT 2").await;
+    for draw in ["SELECT nextval('s')", "UPDATE t SET n = nextval('s')"] {
+        assert_fails(&drawing, &format!("SET LOCAL lock_timeout = '100ms'; {draw}"), "55P03").await;
+    }
+    drawing.run("SELECT pg_advisory_lock(1)").await;
+    let draw = async {
+        let outcome = drawing.try_rows("SELECT nextval('s')").await;
+        drawing.run("SELECT pg_advisory_unlock(1)").await;
+        outcome
+    };
+    let lock = async {
+        let outcome = altering.try_rows("SELECT pg_advisory_lock(1)").await;
+        altering.run("ROLLBACK").await;
+        outcome
+    };
+    let (drawn, locked) = tokio::join!(draw, lock);
+    let errors = [drawn.err(), locked.err()];
+    assert_eq!(errors.iter().flatten().map(sqlstate).collect::<Vec<_>>(), [Some("40P01")]);
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dispatch::{Fields, ReadView, Rows};
 use memory::Reservation;
-use model::catalog::{CatalogChange, Relation, Volatility};
+use model::catalog::Volatility;
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
@@ -36,18 +36,6 @@ struct Called {
     /// Whether one may have had an effect, and so must not be made again.
     is_final: bool,
     memory: Vec<Reservation>,
-}
-
-async fn continue_sequence(id: ObjectId, statement: &Statement, view: &ReadView) -> Result<()> {
-    let Statement::Define { changes, .. } = statement else { return Ok(()) };
-    for change in changes {
-        if let CatalogChange::Replace { old: Relation::Sequence(old), new: Relation::Sequence(new) } = change
-            && new.id == id
-        {
-            view.continue_sequence(old, new).await?;
-        }
-    }
-    Ok(())
 }
 
 impl Session {
@@ -235,7 +223,7 @@ impl Session {
                 continue;
             }
             if let Some(sequence) = bound.continued_sequence {
-                continue_sequence(sequence, &bound.statement, &view).await?;
+                self.continue_sequence(sequence, &bound.statement).await?;
             }
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
@@ -349,6 +337,8 @@ impl Session {
     pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
+        self.open_transaction().writer().await?;
+        self.update_sequences_of_running_queries();
         let transaction = self.transaction.as_mut().expect("a statement has begun");
         let writer = transaction.writer().await?;
         self.advisory.pair_with(writer).await?;

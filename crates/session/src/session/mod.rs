@@ -9,6 +9,7 @@
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
+//! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `commit` | ends the transaction |
 
@@ -25,6 +26,7 @@ mod keys;
 mod reorganize;
 mod reshape;
 mod routines;
+mod sequences;
 mod statements;
 
 use std::collections::HashMap;
@@ -32,7 +34,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{DrawnValues, Fields, Rows};
+use dispatch::{DrawnValues, Fields, OwnSequences, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Type};
@@ -77,6 +79,7 @@ pub struct Session {
     notices: Vec<SqlError>,
     routines: Routines,
     drawn: Arc<parking_lot::Mutex<DrawnValues>>,
+    own_sequences: Arc<OwnSequences>,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -150,6 +153,7 @@ impl Session {
             cursors: HashMap::new(),
             notices: Vec::new(),
             drawn: Arc::default(),
+            own_sequences: Arc::default(),
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,

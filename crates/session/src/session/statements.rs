@@ -90,6 +90,7 @@ impl Session {
         }
         let context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
         let record = self.record_query(view.leader.next_query_id());
+        self.update_own_sequences();
         Dispatch {
             dispatcher: self.warehouse.dispatcher.clone(),
             view,
@@ -102,6 +103,7 @@ impl Session {
                 role: self.current_role(),
                 is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
                 drawn: self.drawn.clone(),
+                own: self.own_sequences.clone(),
             },
             force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
@@ -203,7 +205,9 @@ impl Session {
 
     pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
         let memory = self.bound_memory.clone();
-        self.open_transaction().change_catalog(view, changes, memory)
+        self.open_transaction().change_catalog(view, changes, memory)?;
+        self.update_sequences_of_running_queries();
+        Ok(())
     }
 
     pub(super) async fn write(&mut self, write: Write, mut view: ReadView) -> Result<(Outcome, Finished)> {
@@ -416,6 +420,7 @@ impl Session {
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
         self.advisory.roll_back_to(number);
+        self.update_sequences_of_running_queries();
     }
 
     pub(super) fn savepoint(&mut self, name: String) -> Result<Outcome> {

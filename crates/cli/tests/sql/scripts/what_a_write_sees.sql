@@ -20,7 +20,14 @@ INSERT INTO everywhere VALUES (1, 'a'), (2, 'b');
 WITH old AS (DELETE FROM everywhere WHERE id = 1 RETURNING code) INSERT INTO everywhere SELECT 3, code FROM old ON CONFLICT DO NOTHING;
 WITH old AS (DELETE FROM everywhere WHERE id = 3 RETURNING id) INSERT INTO everywhere SELECT id, 'c' FROM old UNION SELECT 2, 'd'
 ON CONFLICT (id) DO UPDATE SET code = excluded.code || '!';
+-- An upsert frees the keys that it changes.
+WITH new AS (INSERT INTO everywhere VALUES (2, 'e'), (4, 'f') ON CONFLICT (id) DO UPDATE SET code = excluded.code RETURNING id)
+INSERT INTO everywhere SELECT n, code FROM (VALUES (5, 'd!'), (6, 'e'), (7, 'f')) v (n, code) WHERE n > (SELECT max(id) FROM new)
+ON CONFLICT DO NOTHING;
 SELECT * FROM everywhere ORDER BY id;
+WITH new AS (INSERT INTO t VALUES (1, 0), (8, 8) ON CONFLICT (id) DO UPDATE SET id = 70 RETURNING *)
+INSERT INTO t SELECT 1, max(v) FROM new ON CONFLICT (id) DO UPDATE SET v = -1;
+SELECT * FROM t ORDER BY id;
 
 -- A stable function keeps its statement's snapshot, and a volatile one does not.
 CREATE TABLE audit (n int);
@@ -53,4 +60,7 @@ SELECT setval('s', 500);
 ROLLBACK TO a;
 SELECT nextval('s');
 COMMIT;
+SELECT nextval('s');
+CREATE FUNCTION widen() RETURNS int LANGUAGE plpgsql AS 'BEGIN ALTER SEQUENCE s MAXVALUE 5000; RETURN 1; END';
+SELECT widen(), nextval('s');
 SELECT nextval('s');
