@@ -95,6 +95,10 @@ impl AdvisoryLocks {
         Ok(())
     }
 
+    pub fn holds_any(&self) -> bool {
+        self.holder.is_some()
+    }
+
     /// The transaction by which the leader knows them, if there are any.
     pub fn holder(&self) -> Option<TxnId> {
         self.holder.as_ref().map(Transaction::id)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Catalog, CatalogChange, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
@@ -16,7 +17,9 @@ use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
+use crate::modifiers::Modifiers;
 use crate::orphans::Referrers;
+use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level, Shape};
@@ -55,6 +58,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
+    /// The names of the functions that it calls, without their schemas.
+    pub called_names: Vec<String>,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
 }
@@ -83,6 +88,10 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
+    /// The SELECT of the innermost EXISTS that is being bound.
+    pub only_exists: Option<*const ast::Select>,
+    /// How many calls of aggregates and window functions have been given a column that no equal call shares.
+    pub unshared_calls: usize,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -106,9 +115,7 @@ pub(crate) struct Binder<'a> {
     pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
-    /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
-    /// only happen to have so many. CREATE TABLE AS gives its columns the former.
-    pub declared_places: HashMap<Expr, u8>,
+    pub modifiers: Modifiers,
     pub dropped_at_commit: Option<ObjectId>,
     pub frozen: Option<Arc<Table>>,
     /// The one collation that the statement's COLLATE clauses name.
@@ -120,6 +127,9 @@ pub(crate) struct Binder<'a> {
     pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
+    /// Set if the plan will be thrown away, as that of a view which is being defined is.
+    pub is_only_checked: bool,
+    pub prepared_literals: PreparedLiterals,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
     locks: Vec<(ObjectId, LockMode)>,
@@ -140,6 +150,8 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
+            only_exists: None,
+            unshared_calls: 0,
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
@@ -155,7 +167,7 @@ impl<'a> Binder<'a> {
             continued_sequence: None,
             sequence_uses: SequenceUses::default(),
             recorder: None,
-            declared_places: HashMap::new(),
+            modifiers: Modifiers::default(),
             dropped_at_commit: None,
             frozen: None,
             collation: None,
@@ -163,6 +175,8 @@ impl<'a> Binder<'a> {
             letter_cases: LetterCases::default(),
             shapes: Vec::new(),
             denial: None,
+            is_only_checked: false,
+            prepared_literals: PreparedLiterals::default(),
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
@@ -175,8 +189,10 @@ impl<'a> Binder<'a> {
     }
 
     /// A binder for text that the catalog keeps, which has no parameters and nothing of this statement in scope.
+    /// Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
-        Binder { catalog: self.catalog.clone(), ..Binder::new(self.environment, Parameters::Values(&[])) }
+        let binder = Binder::new(self.environment, Parameters::Values(&[]));
+        Binder { catalog: self.catalog.clone(), is_only_checked: true, ..binder }
     }
 
     /// The same, for text that is only checked.
@@ -199,6 +215,7 @@ impl<'a> Binder<'a> {
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
         let command = parsed.command();
         self.begin_calls(parsed);
+        self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
         self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
@@ -234,6 +251,7 @@ impl<'a> Binder<'a> {
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
             has_volatile_reads: !self.calls.volatile_reads.is_empty(),
+            called_names: self.calls.names.into_iter().collect(),
             call: self.calls.pending.map(Box::new),
         })
     }
@@ -254,7 +272,9 @@ impl<'a> Binder<'a> {
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);
-                statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
+                if statement.query().is_none() && statement.as_owner().is_none() {
+                    return Err(SqlError::unsupported("EXPLAIN of a statement without a plan"));
+                }
                 if !analyze {
                     self.locks.clear();
                 }
@@ -267,7 +287,7 @@ impl<'a> Binder<'a> {
             Command::Execute { name, arguments } => {
                 let argument = |argument| {
                     let argument = self.standalone(Clause::Argument, argument)?;
-                    Ok((self.constant(&argument)?.unwrap_or(Value::Null), argument.ty()))
+                    Ok((self.value_now(&argument)?.unwrap_or(Value::Null), argument.ty()))
                 };
                 Statement::Execute {
                     name: name.clone(),
@@ -311,6 +331,7 @@ impl<'a> Binder<'a> {
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,
             Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,
             Command::GiveRoutine(name, owner) => self.give_routine(name, owner)?,
@@ -319,7 +340,9 @@ impl<'a> Binder<'a> {
             }
             Command::Call(call) => self.call_procedure(call)?,
             Command::Do(body) => self.anonymous_block(body)?,
-            Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
+            Command::Alter { kind, name, if_exists, only, actions } => {
+                self.alter(*kind, name, *if_exists, *only, actions)?
+            }
             Command::Drop { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
@@ -372,21 +395,10 @@ impl<'a> Binder<'a> {
         self.notices.push(SqlError::new(state, message));
     }
 
-    pub fn note_declared(&mut self, expr: &Expr, second_digits: Option<u8>) {
-        let places = if let Type::Decimal { scale, .. } = expr.ty().element().unwrap_or(expr.ty()) {
-            Some(scale)
-        } else {
-            second_digits
-        };
-        self.declared_places.extend(places.map(|places| (expr.clone(), places)));
-    }
-
     /// A new column for the values of an expression.
     pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
         let column = self.columns.add(name, expr.ty());
-        if let Some(&places) = self.declared_places.get(expr) {
-            self.declared_places.insert(column.into(), places);
-        }
+        self.columns.set_modifier(column, self.modifier_of_column(expr));
         self.letter_cases.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
@@ -428,8 +440,40 @@ impl<'a> Binder<'a> {
         });
     }
 
+    /// Whether the plan is meant to run, as far as is known yet.
+    pub fn will_run(&self) -> bool {
+        !self.is_describing() && !self.is_only_checked && self.denial.is_none()
+    }
+
     /// The value of an expression that is the same for every row. While describing, parameters have none.
+    ///
+    /// The expression may be another role's, in a view. So it has none if it has an effect, or if it calls a user's
+    /// function and the plan will not run.
     pub fn constant(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        let mut calls_routine = false;
+        expr.visit(&mut |part| {
+            calls_routine |=
+                matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE);
+        });
+        if expr.has_effect() || calls_routine && !self.will_run() {
+            self.infer_from(expr);
+            return self.record_evaluation(expr).map(|()| None);
+        }
+        self.evaluate(expr)
+    }
+
+    /// The same, for a value without which the statement cannot run. The statement's own text may have effects here.
+    pub fn value_now(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        if !self.will_run() {
+            return self.constant(expr);
+        }
+        if expr.has_effect() && (self.is_in_stored_text() || !self.calls.inlining.is_empty()) {
+            return Err(SqlError::unsupported("a call with an effect where a view or a function needs a constant"));
+        }
+        self.evaluate(expr)
+    }
+
+    fn evaluate(&mut self, expr: &Expr) -> Result<Option<Value>> {
         self.infer_from(expr);
         let mut varies = false;
         expr.visit(&mut |part| varies |= matches!(part, Expr::Column(_) | Expr::Parameter(..)));
@@ -437,7 +481,9 @@ impl<'a> Binder<'a> {
             Expr::Literal(value, _) => Ok(Some(value.clone())),
             _ if !varies => {
                 self.record_evaluation(expr)?;
-                expr::evaluate_constant(expr, self.environment.context()).map(Some)
+                let mut expr = expr.clone();
+                self.prepared_literals.read(&mut expr)?;
+                expr::evaluate_constant(&expr, self.environment.context()).map(Some)
             }
             _ => Ok(None),
         }

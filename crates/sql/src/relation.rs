@@ -129,6 +129,7 @@ impl Binder<'_> {
                 return self.read_stored(&relation, alias);
             }
             if let Some(heading) = self.system_relation(&candidate) {
+                self.check_may_store_catalog(heading.name)?;
                 return Ok(self.system_scan(heading, alias));
             }
         }
@@ -179,7 +180,8 @@ impl Binder<'_> {
                 (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
-        let numbered = source.fields.iter().zip(relation.columns());
+        let attributes = relation.attributes();
+        let numbered = source.fields.iter().zip(attributes.iter());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
         source.row = WholeRow::OfRelation(relation.id());
         source.name = vec![relation.name().schema.clone(), relation.name().name.clone()];
@@ -193,7 +195,7 @@ impl Binder<'_> {
         let mut fields = Vec::new();
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
-            self.note_declared(&column.into(), stored.second_digits);
+            self.columns.set_modifier(column, Some((stored.ty, stored.second_digits)));
             self.letter_cases.note_stored(column);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });
@@ -228,6 +230,7 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
+        self.environment.drift().map_or(Ok(()), |drift| drift.check_owner(view.id))?;
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Table};
-use model::{ObjectId, SqlError, Type, Value};
+use model::catalog::{CatalogChange, CheckConstraint, Table};
+use model::{ObjectId, RoleId, SqlError, Type, Value};
 use plan::logical::{CopyIn, Query};
 use plan::{CopyOptions, Export};
 
@@ -27,6 +27,11 @@ pub enum Statement {
     Define {
         tag: &'static str,
         changes: Vec<CatalogChange>,
+    },
+    /// The session runs the rest as the view's owner. See [`Statement::as_owner`].
+    Refresh {
+        view: ObjectId,
+        owner: RoleId,
     },
     Reshape(Reshape),
     Reorganize(Box<Reorganize>),
@@ -116,6 +121,7 @@ pub struct Reorganize {
     pub violations: Vec<(Query, SqlError)>,
     /// That the rows of a new partition keep its table's keys.
     pub assertions: Vec<Assertion>,
+    pub validations: Vec<Validation>,
     pub moves: Option<Write>,
 }
 
@@ -172,8 +178,21 @@ pub struct Reshape {
     /// Whether the copy must spread the rows, even if they could stay where they are.
     pub reorganizes: bool,
     pub assertions: Vec<Assertion>,
+    /// The checks that the rows are not known to pass. The copy evaluates none.
+    pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
     pub keys: Vec<ObjectId>,
+}
+
+/// That the rows which a table already has pass a CHECK. The session binds it, as the role that answers for the check.
+#[derive(Clone, Debug)]
+pub struct Validation {
+    /// The owner of the check's table, unless the statement itself adds the check.
+    pub role: RoleId,
+    pub(crate) rows: Arc<Table>,
+    /// The table by whose columns the check is written. `rows` has columns of the same names.
+    pub(crate) checked: Arc<Table>,
+    pub(crate) check: CheckConstraint,
 }
 
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@ use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableC
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
+use plan::{RowOrder, WindowFunction};
 
 use crate::binder::Binder;
 use crate::branches::Branch;
@@ -21,7 +22,6 @@ use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source, WholeRow, columns_of};
-use crate::set_functions::natural_order;
 use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
 use crate::{Statement, Target, Write, WriteVerb};
@@ -346,8 +346,10 @@ impl Binder<'_> {
                     let value = assign(value, &table.columns[position], "expression")?;
                     given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
                 }
-                if needs_order {
-                    order = natural_order(&mut plan);
+                if needs_order && plan.row_order() != RowOrder::Unspecified {
+                    let ordinal;
+                    (plan, ordinal) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), Vec::new());
+                    order.push(SortKey { expr: ordinal, descending: false, nulls_first: false });
                 }
                 (plan, given)
             }
@@ -394,7 +396,8 @@ impl Binder<'_> {
 
     /// A column's default, or its next identity.
     pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
-        match table.identity(column.number) {
+        // Only a partition can have a default for an identity column.
+        match table.identity(column.number).filter(|_| column.default.is_none()) {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => self.default_of(column),
         }
@@ -431,6 +434,9 @@ impl Binder<'_> {
 
     fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
+        for (stored, value) in table.columns.iter().zip(&values) {
+            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+        }
         let mut checks = self.row_checks(table, &values)?;
         checks.extend(self.partition_checks(table, &values)?);
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;
@@ -445,8 +451,22 @@ impl Binder<'_> {
         Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
     }
 
-    /// NOT NULL and CHECK, for a row with these values.
-    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+    /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
+    pub fn store_moved(&mut self, plan: Logical, table: &Arc<Table>, row: Vec<Expr>) -> Result<Logical> {
+        let (plan, values) = self.project(plan, table.columns.iter().map(|column| column.name.as_str()).zip(row))?;
+        self.note_new_values(table, |_| true);
+        let checks = Self::null_checks(table, &values);
+        Ok(Logical::Insert {
+            input: Box::new(plan),
+            table: table.clone(),
+            values,
+            checks,
+            replaces: None,
+            export: None,
+        })
+    }
+
+    fn null_checks(table: &Table, values: &[Column]) -> Vec<Check> {
         let relation = &table.name.name;
         let mut checks = Vec::new();
         for (stored, value) in table.columns.iter().zip(values).filter(|(stored, _)| stored.not_null) {
@@ -459,6 +479,13 @@ impl Binder<'_> {
                 error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
             });
         }
+        checks
+    }
+
+    /// NOT NULL and CHECK, for a row with these values.
+    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+        let relation = &table.name.name;
+        let mut checks = Self::null_checks(table, values);
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
@@ -533,8 +560,15 @@ impl Binder<'_> {
             values[position] = self.columns.add(&column.name, column.ty);
             computed.push((values[position], value));
         }
-        found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
+        // Each copy of a replicated table finds its own rows, so what could differ between them comes after the delete.
+        let is_replicated = table.distribution == Distribution::Replicated;
+        let (late, early): (Vec<_>, Vec<_>) = computed
+            .iter()
+            .map(|(_, value)| value)
+            .partition(|it| is_replicated && self.waits_for(it, Expr::is_volatile));
+        found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
+        let deleted = self.attach(deleted, late)?;
         let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone())?;
         Ok((self.refuse_referential_actions(plan, table, &old, Some(&values))?, row))
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use super::{Branch, Partition};
+use super::{Branch, Identity, OwnColumns, Partition};
 use crate::catalog::{Catalog, CheckConstraint, QualifiedName, Relation, Table, TableColumn, changed_meanwhile};
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::{ObjectId, Result};
@@ -26,14 +26,16 @@ pub struct NamedPartition {
     pub label: Option<String>,
     /// Those that it has besides its table's.
     pub checks: Vec<CheckConstraint>,
+    pub own: Option<OwnColumns>,
     /// Its table's. They are not stored: the catalog fills them in, and keeps them current.
     pub columns: Arc<[TableColumn]>,
 }
 
 impl PartialEq for NamedPartition {
     fn eq(&self, other: &Self) -> bool {
-        let Self { id, name, table, label, checks, columns: _ } = self;
+        let Self { id, name, table, label, checks, own, columns: _ } = self;
         (id, name, table, label, checks) == (&other.id, &other.name, &other.table, &other.label, &other.checks)
+            && *own == other.own
     }
 }
 
@@ -61,7 +63,13 @@ impl Catalog {
         let Relation::Partition(partition) = relation else { return relation.as_table().cloned() };
         let root = self.root_table(partition.table)?;
         let partitioning = root.partitioning.subtree(partition.id)?;
-        Some(Arc::new(Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) }))
+        let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
+        if let Some(own) = &partition.own {
+            table.columns = own.applied_to(&root.columns);
+        }
+        // As in PostgreSQL 15, GENERATED ALWAYS does not bind a write that names a partition. A dump relies on that.
+        table.sequences.iter_mut().for_each(|owned| owned.identity = owned.identity.and(Some(Identity::ByDefault)));
+        Some(Arc::new(table))
     }
 
     /// The branches that a partition is in, innermost first, and then its table. Any other object has none.
@@ -98,8 +106,17 @@ impl Catalog {
 }
 
 /// The catalog's relations by their ids. It is stored as the map alone.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Relations(OrdMap<ObjectId, Relation>);
+///
+/// The second field has the columns that a partition was last given. A new table's partitions are named before they
+/// join its tree, so they cannot find their siblings there.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Relations(OrdMap<ObjectId, Relation>, Arc<[TableColumn]>);
+
+impl PartialEq for Relations {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 impl Relations {
     /// Adds or replaces a relation, and sees to it that partitions share their table's columns.
@@ -111,8 +128,11 @@ impl Relations {
                 let Some(table) = self.get(&partition.table).and_then(Relation::as_table) else { return };
                 let first =
                     table.partitioning.members().next().and_then(|member| self.get(&member.id?)?.as_partition());
-                let shared = first.map(|first| first.columns.clone()).filter(|shared| **shared == *table.columns);
-                self.set_columns(partition.id, &shared.unwrap_or_else(|| table.columns.as_slice().into()));
+                let in_use = [first.map(|first| &first.columns), Some(&self.1)];
+                let shared = in_use.into_iter().flatten().find(|shared| ***shared == *table.columns).cloned();
+                let columns = shared.unwrap_or_else(|| table.columns.as_slice().into());
+                self.set_columns(partition.id, &columns);
+                self.1 = columns;
             }
             _ => {}
         }
@@ -152,13 +172,13 @@ impl Format for Relations {
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        let mut relations = Relations(OrdMap::decode(decoder, budget)?);
+        let mut relations = Relations(OrdMap::decode(decoder, budget)?, Arc::default());
         let tables: Vec<_> = relations.values().filter_map(Relation::as_table).cloned().collect();
         tables.iter().for_each(|table| relations.share_columns(table));
         Ok(relations)
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        Relations(OrdMap::sample(sampler))
+        Relations(OrdMap::sample(sampler), Arc::default())
     }
 }

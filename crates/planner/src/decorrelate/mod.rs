@@ -9,6 +9,8 @@
 //! 2. [`lift`] moves the correlated predicates up into the join's condition.
 //! 3. [`domain`] feeds the right side the distinct outer values. It always works, but reads the left side twice.
 //!
+//! A [`volatile`] subquery takes the first method or the last, with a domain that has a value for each outer row.
+//!
 //! Then [`marks`] builds the third truth value of IN and ANY from joins that have only two.
 //!
 //! # Errors
@@ -29,6 +31,7 @@ mod postpone;
 mod reuse;
 #[cfg(test)]
 mod tests;
+mod volatile;
 
 use std::collections::{HashMap, HashSet};
 
@@ -39,6 +42,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
+use volatile::{is_drawn_anew, joins_effect};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -60,9 +64,16 @@ pub fn decorrelate(
             crate::rewrite::full_to_left(kind, left, right, std::slice::from_ref(predicate), &context.rules);
         }
     });
+    root.visit_mut(&mut volatile::move_into_reader);
     let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
-    let mut decorrelator =
-        Decorrelator { columns, rules: &context.rules, speculates, null_as: HashMap::new(), copied_columns: 0 };
+    let mut decorrelator = Decorrelator {
+        columns,
+        rules: &context.rules,
+        speculates,
+        null_as: HashMap::new(),
+        copied_columns: 0,
+        is_in_step: false,
+    };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
@@ -70,12 +81,9 @@ pub fn decorrelate(
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
-        rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, decorrelator.columns, &context.rules, !speculates);
-        if !speculates {
-            // A subquery that was copied into a join's condition may have no reader left where it was.
-            rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        }
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
+        root = postpone::postpone_subqueries(root, outputs, decorrelator.columns, &context.rules, !speculates);
+        root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.
         if speculates {
@@ -89,8 +97,9 @@ pub fn decorrelate(
 }
 
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
+/// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect()
+    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect() && !contains(root, &joins_effect)
 }
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
@@ -111,6 +120,8 @@ struct Decorrelator<'a> {
     /// The marks whose only reader cannot tell NULL from this value.
     null_as: HashMap<ColumnId, bool>,
     copied_columns: usize,
+    /// Whether the node is in the step of a recursion.
+    is_in_step: bool,
 }
 
 /// What a join's right side takes from its left side.
@@ -143,6 +154,13 @@ impl Outer {
 impl Decorrelator<'_> {
     /// Removes the dependent joins from a plan that uses no column from outside itself.
     fn rewrite(&mut self, plan: &mut Logical) -> Result<()> {
+        if let Logical::Recursive { seed: (seed, _), step: (step, _), .. } = plan {
+            self.rewrite(seed)?;
+            let was_in_step = std::mem::replace(&mut self.is_in_step, true);
+            self.rewrite(step)?;
+            self.is_in_step = was_in_step;
+            return Ok(());
+        }
         let Logical::Join { kind, left, right, condition } = plan else {
             return plan.inputs_mut().into_iter().try_for_each(|input| self.rewrite(input));
         };
@@ -169,7 +187,9 @@ impl Decorrelator<'_> {
                 right = Logical::Limit { input: Box::new(right), offset: 0, limit: Some(1) };
             }
         }
-        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) {
+        // A guard among its expressions would have it computed for each row.
+        let is_drawn_once = || right.is_volatile() && correlated_columns(&left, &right).is_empty();
+        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) && !is_drawn_once() {
             guard_expressions(&mut right, &std::mem::replace(&mut guard, Expr::TRUE));
         }
 
@@ -177,6 +197,11 @@ impl Decorrelator<'_> {
         let is_correlated = !outer.columns.is_empty();
         let must_not_speculate = outer.guard != Expr::TRUE || !self.speculates && (has_subquery || is_correlated);
         outer.is_exact = must_not_speculate && can_fail(&right);
+        if self.is_in_step && has_subquery && !is_correlated && right.is_volatile() {
+            // A gate would have it computed in each round. A fenced plan is computed before the first.
+            outer.is_exact = false;
+            right = right.fenced();
+        }
         if outer.is_exact {
             return self.join_by_domain(left, kind, right, condition, &outer);
         }
@@ -203,7 +228,7 @@ impl Decorrelator<'_> {
             Logical::Values { columns, mut rows } if rows.len() == 1 && flattens() => {
                 left.extend(columns.into_iter().zip(rows.remove(0)).collect())
             }
-            mut right if !outer.is_used_in(&right) => {
+            mut right if !outer.is_used_in(&right) && !is_drawn_anew(&right) => {
                 self.rewrite(&mut right)?;
                 left.join(JoinKind::Inner, right, Expr::TRUE)
             }
@@ -221,7 +246,7 @@ impl Decorrelator<'_> {
             Logical::Aggregate { input, keys, mut aggregates } if keys.is_empty() => {
                 let is_local =
                     !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
-                let may_lift = is_local && rules.is_enabled(Rule::PredicateLifting);
+                let may_lift = is_local && !is_volatile && rules.is_enabled(Rule::PredicateLifting);
                 match may_lift.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
                     Some((Lifted { mut plan, predicates, .. }, keys)) => {
                         rules.record(Rule::PredicateLifting);
@@ -251,7 +276,8 @@ impl Decorrelator<'_> {
         mut condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
-        let lifted = self.rules.is_enabled(Rule::PredicateLifting).then(|| self.lift(right.clone(), outer)).flatten();
+        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !right.is_volatile();
+        let lifted = may_lift.then(|| self.lift(right.clone(), outer)).flatten();
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);
         };
@@ -332,7 +358,7 @@ fn guard_expressions(plan: &mut Logical, guard: &Expr) {
 }
 
 /// Moves WHERE's conditions on the left side of a LATERAL item beneath it, so that its domain is no larger than needed.
-fn filter_before_lateral(plan: &mut Logical) {
+pub fn filter_before_lateral(plan: &mut Logical) {
     let Logical::Filter { input, predicate } = plan else { return };
     let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = &mut **input else { return };
     if Outer::between(left, right).columns.is_empty() {
@@ -359,6 +385,9 @@ fn has_exactly_one_row(plan: &Logical) -> bool {
 /// A plan that has a row just when this one does.
 fn for_existence(plan: Logical) -> Logical {
     match plan {
+        // The binder has already dropped the effects that PostgreSQL does.
+        _ if plan.exprs().into_iter().any(Expr::runs_even_if_unused) => plan,
+        Logical::Aggregate { ref keys, .. } if keys.is_empty() && plan.runs_even_if_unused() => plan,
         Logical::Aggregate { keys, .. } if keys.is_empty() => Logical::unit(),
         Logical::Limit { input, offset: 0, limit: None | Some(1..) }
         | Logical::Aggregate { input, .. }

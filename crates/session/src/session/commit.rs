@@ -17,16 +17,18 @@ impl Session {
         self.script_has_several = false;
         self.adopt_assignments().await?;
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
-            self.commit().await
-        } else {
-            Ok(())
+            self.commit().await?;
         }
+        self.has_published &= self.transaction.is_some();
+        Ok(())
     }
 
     /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
     pub fn fail(&mut self) {
         self.script_has_several = false;
         self.assignments = Assignments::default();
+        self.portal_view = None;
+        self.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => {
@@ -35,6 +37,7 @@ impl Session {
             }
             _ => self.roll_back(),
         }
+        self.has_published &= self.transaction.is_some();
     }
 
     /// The COMMIT statement.
@@ -61,6 +64,15 @@ impl Session {
                 return Err(error);
             }
         }
+        if self.changes_roles() {
+            if !self.routines.is_running() {
+                self.arm();
+            }
+            if let Err(error) = self.guard().run(Box::pin(self.rebase_role_changes())).await {
+                self.roll_back();
+                return Err(error);
+            }
+        }
         // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
         let may_commit = async {
             self.advisory.check_are_held()?;
@@ -77,7 +89,9 @@ impl Session {
             _ => None,
         });
         let settings_before = transaction.settings_before.take();
-        let outcome = transaction.commit().await;
+        // A transaction that has only exported has made its commit already, and has only locks to free.
+        let is_committed = self.has_published && !transaction.has_written();
+        let outcome = transaction.commit().await.or_else(|error| if is_committed { Ok(()) } else { Err(error) });
         if let Some(exists) = temp_schema_exists {
             self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
         }

@@ -64,6 +64,10 @@ impl Binder<'_> {
             options: definition.options.clone(),
             rejects: definition.rejects.as_ref().map(|clause| self.external_rejects(&table, clause)).transpose()?,
         });
+        if let Some(rejects) = table.external.as_mut().and_then(|external| external.rejects.as_mut()) {
+            rejects.owns_log |=
+                definition.owns_log && rejects.log.is_some_and(|log| self.catalog.owns(self.user(), log));
+        }
         self.check_external(&table)?;
         self.create(table, create.distribution.as_ref(), Distribution::Random)?;
         Ok(self.defined(TAG))
@@ -92,6 +96,8 @@ impl Binder<'_> {
         if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() || query.with.is_some() {
             return Ok(None);
         }
+        // Only a session can change a table. An interpreter that is refused here hands the statement to its session.
+        refuse(!self.environment.runs_calls(), "gp_truncate_error_log in a function that is called for each row")?;
         let name = self.standalone(Clause::Argument, name)?;
         let (table, log) = self.error_log_named(&[name])?;
         refuse(log != Self::usual_log_name(&table), "gp_truncate_error_log of a log that other tables may share")?;
