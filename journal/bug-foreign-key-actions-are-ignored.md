@@ -6,5 +6,5 @@
   a table too, the session looks afterwards for rows that it has orphaned. The actions are still not carried out. A first version gave the mark join a
   condition, which the planner drops, and so refused every DELETE.
 - **Tests.** `bugs/wrong/foreign-key-actions-are-ignored.py`; `sql/scripts/hints.sql`, `sql/keys.rs`.
-- **Cost.** Such a write reads the referring columns in full. A statement that removes a key which was referred to, and stores it again, is refused even if it also
-  removes the rows that referred to it. Format: the fields `ForeignKey::set_on_delete` and `is_unvalidated`.
+- **Cost.** Such a write reads the referring columns in full. A statement that updates the table, and gives a key that was referred to to another row, is refused even
+  if it also removes the rows that referred to it. Format: the fields `ForeignKey::set_on_delete` and `is_unvalidated`.

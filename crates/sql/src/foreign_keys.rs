@@ -55,7 +55,13 @@ impl Binder<'_> {
             let refusal = refusal(child, foreign, event, action);
             plan = refuse_rows(plan, Expr::all(acts), &refusal)?;
             if let Some(parent) = catalog.get(foreign.table).and_then(|it| catalog.table_of(it)) {
-                let orphans = Orphans { child: child.clone(), parent, foreign: foreign.clone(), refusal };
+                let orphans = Orphans {
+                    child: child.clone(),
+                    parent,
+                    foreign: foreign.clone(),
+                    refusal,
+                    ignores_new_parents: false,
+                };
                 self.referrers.push(Referrers { mark, orphans });
             }
         }
@@ -71,15 +77,27 @@ impl Binder<'_> {
     pub fn defer_referential_checks(&mut self, root: &mut Logical) -> Result<()> {
         let catalog = self.catalog.clone();
         let root_of = |table: &Table| catalog.root_table(table.id).map(|root| root.id);
-        for Referrers { mark, orphans } in std::mem::take(&mut self.referrers) {
+        for Referrers { mark, mut orphans } in std::mem::take(&mut self.referrers) {
             let parent = root_of(&orphans.parent);
             let writes_children = self.targets.iter().any(|target| target.root == orphans.child.id);
             let target = self.targets.iter().position(|target| Some(target.root) == parent);
             let Some(target) = target.filter(|_| writes_children) else { continue };
+            let mut are_updates = Vec::new();
+            root.visit(&mut |node| {
+                if let Logical::Insert { table, values, .. } = node
+                    && root_of(table) == parent
+                {
+                    are_updates.push(self.updated_rows.iter().any(|(new, _)| new == values));
+                }
+            });
+            let updates_parents = are_updates.contains(&true);
+            orphans.ignores_new_parents = !updates_parents && !are_updates.is_empty();
             let mut outcome = Ok(());
             root.visit_mut(&mut |node| match node {
                 Logical::Filter { predicate, .. } if predicate.columns().contains(&mark.id) => *predicate = Expr::TRUE,
-                Logical::Insert { table, values, .. } if root_of(table) == parent && outcome.is_ok() => {
+                Logical::Insert { table, values, .. }
+                    if updates_parents && root_of(table) == parent && outcome.is_ok() =>
+                {
                     let stored = (table.clone(), values.clone());
                     outcome = self.refuse_reused_keys(node.take(), stored, &orphans).map(|plan| *node = plan);
                 }
@@ -91,13 +109,13 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// A key that is removed and stored again leaves no orphans, though its action was due. So this refuses a row that
-    /// takes over a key which was referred to.
+    /// A key that is removed and stored again leaves no orphans, though its action was due. Afterwards, such a row
+    /// could not be told from an updated one. So this refuses a row that takes over a key which was referred to.
     fn refuse_reused_keys(
         &mut self,
         mut insert: Logical,
         (table, row): (Arc<Table>, Vec<Column>),
-        Orphans { child, parent, foreign, refusal }: &Orphans,
+        Orphans { child, parent, foreign, refusal, .. }: &Orphans,
     ) -> Result<Logical> {
         let keys = pick(&table, &row, &foreign.referenced);
         let mut is_reused = Vec::new();

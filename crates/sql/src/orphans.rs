@@ -9,7 +9,7 @@ use expr::{Column, CompareOp, Expr};
 use model::catalog::{ForeignKey, ReferentialAction, Table};
 use model::{ColumnNumber, Result, SqlError, Value};
 use plan::Columns;
-use plan::logical::{JoinKind, Logical, Query};
+use plan::logical::{JoinKind, Logical, Query, Recent};
 
 use crate::assertion::{Assertion, scan};
 
@@ -20,6 +20,8 @@ pub struct Orphans {
     pub(crate) parent: Arc<Table>,
     pub(crate) foreign: ForeignKey,
     pub(crate) refusal: SqlError,
+    /// The statement inserts into `parent` and updates nothing there. A row that refers to such a new row counts too.
+    pub(crate) ignores_new_parents: bool,
 }
 
 /// A write's join to a table that refers to its rows.
@@ -51,14 +53,20 @@ fn read(table: &Arc<Table>, numbers: &[ColumnNumber], columns: &mut Columns) -> 
 }
 
 impl Orphans {
-    /// The distinct values of their foreign key.
-    pub fn query(&self) -> Result<Query> {
+    /// The distinct values of their foreign key. `new_rows` are those that the statement has stored.
+    pub fn query(&self, new_rows: Recent) -> Result<Query> {
         let mut columns = Columns::default();
         let (children, values) = read(&self.child, &self.foreign.columns, &mut columns)?;
         let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
         let are_present =
             Expr::all(values.iter().map(|value| Expr::Not(Expr::IsNull(Box::new((*value).into())).into())).collect());
-        let orphans = children.filter(are_present).join(JoinKind::Anti, parents, all_equal(&values, &keys)?);
+        let mut older = parents;
+        if self.ignores_new_parents {
+            let (new, row) = scan(&self.parent, &self.parent.columns, Some(new_rows), None, &mut columns)?;
+            let new_keys = pick(&self.parent, &row, &self.foreign.referenced);
+            older = older.join(JoinKind::Anti, new, all_equal(&keys, &new_keys)?);
+        }
+        let orphans = children.filter(are_present).join(JoinKind::Anti, older, all_equal(&values, &keys)?);
         let copies: Vec<_> = values.iter().map(|value| (columns.add_like(*value), Expr::Column(*value))).collect();
         let values: Vec<_> = copies.iter().map(|(copy, _)| *copy).collect();
         let mut root = orphans.project(copies);

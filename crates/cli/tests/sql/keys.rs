@@ -307,6 +307,7 @@ async fn under_repeatable_read_a_write_fails_only_if_a_definition_that_it_needs_
     let update = "UPDATE t SET n = rate(id) + (TABLE v)";
     for (change, write, is_stale) in [
         (&*function("unused", "2"), update, false),
+        (&function("a", "1"), update, false),
         (&function("inner_rate", "2"), update, true),
         ("CREATE OR REPLACE VIEW v AS SELECT 2 AS n", update, true),
         ("DROP TABLE gone", "CREATE TABLE IF NOT EXISTS gone (a int)", true),

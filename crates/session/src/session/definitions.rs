@@ -61,7 +61,7 @@ fn is_changed((object, mode): (ObjectId, LockMode), then: &Catalog, now: &Catalo
     }
 }
 
-/// An interpreted body is bound only as it runs, so it is taken to call every routine whose name is in its text.
+/// An interpreted body is bound only as it runs, so it is taken to call every routine that its text seems to call.
 fn may_call_changed_routine(used: &[ObjectId], own: &Catalog, then: &Catalog, now: &Catalog) -> bool {
     let differing = |one: &'_ Catalog, other: &Catalog| -> Vec<String> {
         let changed = one.routines().filter(|routine| other.routine(routine.id) != Some(routine));
@@ -73,17 +73,18 @@ fn may_call_changed_routine(used: &[ObjectId], own: &Catalog, then: &Catalog, no
     while let Some(id) = pending.pop() {
         let Some(routine) = own.routine(id) else { continue };
         let body = routine.body.to_lowercase();
-        if then.routine(id) != now.routine(id) || changed.iter().any(|name| has_word(&body, name)) {
+        if then.routine(id) != now.routine(id) || changed.iter().any(|name| may_call(&body, name)) {
             return true;
         }
-        let is_named = |other: &Routine| has_word(&body, &other.name.name.to_lowercase());
+        let is_named = |other: &Routine| may_call(&body, &other.name.name.to_lowercase());
         pending.extend(own.routines().filter(|it| is_named(it)).map(|it| it.id).filter(|id| reached.insert(*id)));
     }
     false
 }
 
-fn has_word(text: &str, word: &str) -> bool {
+/// A call's name is followed by its bracket, perhaps after a comment, or is quoted for EXECUTE.
+fn may_call(text: &str, word: &str) -> bool {
     let is_of_word = |letter: char| letter.is_alphanumeric() || letter == '_';
-    text.match_indices(word)
-        .any(|(at, _)| !text[..at].ends_with(is_of_word) && !text[at + word.len()..].starts_with(is_of_word))
+    let may_be_call = |rest: &str| rest.trim_start().starts_with(['(', '"', '\'', '$', '/', '-']);
+    text.match_indices(word).any(|(at, _)| !text[..at].ends_with(is_of_word) && may_be_call(&text[at + word.len()..]))
 }

@@ -12,12 +12,18 @@ use crate::written::Written;
 /// So many values are looked up by one query.
 const VALUES_AT_ONCE: usize = 10_000;
 
+fn new_rows(written: &Written) -> Option<Recent> {
+    let first = written.statements.iter().map(|(statement, _)| *statement).min()?;
+    Some(Recent { since: Since::Statement(first), estimated_rows: written.rows })
+}
+
 impl Session {
     /// Fails if the statement has deleted a row that another still refers to. `before` is the statement's own view.
-    pub(super) async fn check_orphans(&mut self, target: &Target, before: &ReadView) -> Result<()> {
+    pub(super) async fn check_orphans(&mut self, target: &Target, written: &Written, before: &ReadView) -> Result<()> {
+        let Some(new_rows) = new_rows(written) else { return Ok(()) };
         for orphans in &target.orphans {
             let after = ReadView { work: self.open_transaction().work.clone(), ..before.clone() };
-            let query = orphans.query()?;
+            let query = orphans.query(new_rows)?;
             let fields = dispatch::fields(&query);
             let mut values = self.dispatch(query, after).run(&Delivery::Keep, None).await?.take_rows(fields);
             while let Some(batch) = values.next(VALUES_AT_ONCE).await? {
@@ -30,8 +36,7 @@ impl Session {
 
     /// Fails if ON CONFLICT has stored a row that conflicts in a hint with one that its old snapshot does not show.
     pub(super) async fn check_unseen_conflicts(&mut self, target: &Target, written: &Written) -> Result<()> {
-        let Some(first) = written.statements.iter().map(|(statement, _)| *statement).min() else { return Ok(()) };
-        let new_rows = Recent { since: Since::Statement(first), estimated_rows: written.rows };
+        let Some(new_rows) = new_rows(written) else { return Ok(()) };
         let table = &target.table;
         for key in table.keys().filter(|key| !table.enforces(key) && target.conflict_keys.contains(&key.id)) {
             let view = self.open_transaction().latest_view().await?;

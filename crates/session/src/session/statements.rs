@@ -259,8 +259,8 @@ impl Session {
             if may_miss_conflicts {
                 Box::pin(self.check_unseen_conflicts(target, &written)).await?;
             }
-            if let Some(before) = before.as_ref().filter(|_| !written.statements.is_empty()) {
-                Box::pin(self.check_orphans(target, before)).await?;
+            if let Some(before) = &before {
+                Box::pin(self.check_orphans(target, &written, before)).await?;
             }
         }
         if let Some(drafts) = drafts {

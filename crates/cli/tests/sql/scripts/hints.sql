@@ -57,6 +57,8 @@ MERGE INTO staff USING (VALUES (1), (5), (6), (7)) s (id) ON staff.id = s.id
 WHEN MATCHED AND s.id = 1 THEN UPDATE SET n = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1);
 UPDATE staff SET id = id + 100, boss = boss + 100;
 SELECT * FROM staff ORDER BY id;
+WITH gone AS (DELETE FROM staff RETURNING id) INSERT INTO staff SELECT id FROM gone;
+SELECT * FROM staff ORDER BY id;
 
 CREATE TABLE day (n int, part int, PRIMARY KEY (n, part)) PARTITION BY RANGE (n);
 CREATE TABLE day_1 PARTITION OF day FOR VALUES FROM (0) TO (10);
