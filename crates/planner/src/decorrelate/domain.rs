@@ -21,7 +21,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use super::gate::rows_that_ask;
 use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
-use super::volatile::is_drawn_anew;
+use super::volatile::{is_drawn_anew, is_drawn_for_each_row};
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
@@ -113,7 +113,7 @@ impl Decorrelator<'_> {
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
         let mut columns = outer.columns.clone();
-        if !columns.is_empty() && right.is_volatile() {
+        if !columns.is_empty() && is_drawn_for_each_row(&right, outer) {
             columns.push(self.number_rows(&mut left));
         }
         let outer = &Outer { columns, guard: outer.guard.clone(), is_exact: outer.is_exact };

@@ -36,13 +36,14 @@ mod volatile;
 use std::collections::{HashMap, HashSet};
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, SortKey};
+use model::catalog::Distribution;
 use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
-use volatile::{is_drawn_anew, joins_effect};
+use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -77,6 +78,7 @@ pub fn decorrelate(
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
+        decorrelator.draw_sources_of_exists_once(&mut root)?;
         if !speculates {
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = Pushdown { context, has_subqueries: true }.normalise(root);
@@ -91,6 +93,9 @@ pub fn decorrelate(
             root.visit(&mut |node| decorrelator.note_filtered_marks(node));
         }
         guard::guard_subqueries(&mut root, outputs, !speculates);
+        decorrelator.gate_effects_of_ctes(&mut root)?;
+    } else if root.runs_even_if_unused() {
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
     }
     decorrelator.rewrite(&mut root)?;
     Ok(root)
@@ -99,7 +104,20 @@ pub fn decorrelate(
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
 /// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect() && !contains(root, &joins_effect)
+    rules.is_enabled(Rule::SpeculativeSubqueries)
+        && !root.has_effect()
+        && !contains(root, &joins_effect)
+        && !must_keep_rows_in_place(root)
+}
+
+/// Each copy of a replicated table finds its own rows to change. An exact subquery leaves them where they are, and takes
+/// only its domain to a function on the coordinator.
+fn must_keep_rows_in_place(root: &Logical) -> bool {
+    let needs_coordinator = |node: &Logical| node.exprs().into_iter().any(Expr::needs_coordinator);
+    contains(root, &|node| {
+        matches!(node, Logical::Delete { table, .. } if table.distribution == Distribution::Replicated)
+            && contains(node, &needs_coordinator)
+    })
 }
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
@@ -221,7 +239,7 @@ impl Decorrelator<'_> {
     /// A dependent cross join.
     fn lateral(&mut self, left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
         // A domain would evaluate a volatile expression once for all the outer rows that have the same values.
-        let is_volatile = right.is_volatile();
+        let is_volatile = is_drawn_for_each_row(&right, outer);
         let rules = self.rules;
         let flattens = || is_volatile || rules.try_fire(Rule::LateralFlattening);
         Ok(match right {
@@ -276,7 +294,7 @@ impl Decorrelator<'_> {
         mut condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
-        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !right.is_volatile();
+        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !is_drawn_for_each_row(&right, outer);
         let lifted = may_lift.then(|| self.lift(right.clone(), outer)).flatten();
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);

@@ -3,17 +3,20 @@
 //! One that is correlated is computed for each outer row, though many rows have the same outer values. So the rows are
 //! numbered, and the number is one more column of the domain. One that is not correlated is computed once.
 //!
-//! Invariant: a volatile subquery is never lifted, since that computes it for each inner row instead.
+//! Invariant: a subquery that draws for each outer row is never lifted, since that computes it for each inner row instead.
 
 use expr::{Column, Expr};
 use itertools::Itertools;
-use model::Type;
-use plan::logical::{CteId, Logical};
+use model::{Result, Type};
+use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
-use super::Decorrelator;
+use super::gate::can_fail;
+use super::reuse::can_be_copied;
+use super::{Decorrelator, Outer};
 use crate::rewrite::{contains, writes};
-use crate::subquery_joins::is_subquery;
+use crate::scalar::ids;
+use crate::subquery_joins::{is_subquery, joins_subquery};
 
 impl Decorrelator<'_> {
     /// Adds a column that tells the rows apart, and returns it.
@@ -24,6 +27,104 @@ impl Decorrelator<'_> {
         *plan = Logical::Window { input: Box::new(plan.take()), window };
         number
     }
+
+    /// PostgreSQL makes a join of a correlated EXISTS, so all outer rows meet the same sample in its FROM.
+    pub(super) fn draw_sources_of_exists_once(&mut self, node: &mut Logical) -> Result<()> {
+        node.inputs_mut().into_iter().try_for_each(|input| self.draw_sources_of_exists_once(input))?;
+        match node {
+            Logical::Join { kind: JoinKind::Mark { test, .. }, right, .. } if *test == Expr::TRUE => {
+                if right.is_volatile() && !right.free_columns().is_empty() { self.draw_once(right) } else { Ok(()) }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes a WITH query of each volatile part of a subquery that uses no outer value.
+    fn draw_once(&mut self, node: &mut Logical) -> Result<()> {
+        match node {
+            _ if draws(node) && node.free_columns().is_empty() => *node = self.store(node)?.around(node.take()),
+            Logical::With { body: input, .. } => self.draw_once(input)?,
+            Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left)?,
+            Logical::Recursive { .. } => {}
+            _ => node.inputs_mut().into_iter().try_for_each(|input| self.draw_once(input))?,
+        }
+        Ok(())
+    }
+
+    /// Keeps a WITH query that only subqueries read from having its effects if no row can reach them.
+    pub(super) fn gate_effects_of_ctes(&mut self, node: &mut Logical) -> Result<()> {
+        node.inputs_mut().into_iter().try_for_each(|input| self.gate_effects_of_ctes(input))?;
+        let Logical::With { cte, definition, body } = node else { return Ok(()) };
+        if !definition.runs_even_if_unused() || writes(definition) || !definition.free_columns().is_empty() {
+            return Ok(());
+        }
+        let Some(readers) = rows_that_may_read(body, *cte).filter(|readers| !readers.is_empty()) else { return Ok(()) };
+        let mut inputs = Vec::new();
+        for rows in readers.iter().dedup() {
+            let input = Box::new(self.copy(rows)?.0.keep([]));
+            inputs.push((Logical::Limit { input, offset: 0, limit: Some(1) }, Vec::new()));
+        }
+        let mut reaching = Logical::UnionAll { columns: Vec::new(), inputs };
+        let kept = self.store(&mut reaching)?;
+        self.add_gates(definition, &reaching, false)?;
+        **definition = kept.around(definition.take());
+        Ok(())
+    }
+}
+
+/// For each subquery that reads a CTE, a plan that has a row whenever one reaches that subquery. `None` if something else
+/// reads the CTE too, or if there is no such plan that can be run by itself, and without showing.
+fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
+    let is_scan = |node: &Logical| matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte);
+    match node {
+        _ if is_scan(node) => None,
+        Logical::Join { kind, left, right, condition } if is_subquery(kind) && contains(right, &is_scan) => {
+            let mut rows = beneath_subqueries(left)?.clone();
+            if condition.columns().is_subset(&ids(&rows.outputs())) && !condition.can_fail() {
+                rows = rows.filter(condition.clone());
+            }
+            let reads_cte = contains(&rows, &|node| matches!(node, Logical::CteScan { .. }));
+            if reads_cte || can_fail(&rows) || !can_be_copied(&rows) || !rows.free_columns().is_empty() {
+                return None;
+            }
+            Some([rows_that_may_read(left, cte)?, vec![rows]].concat())
+        }
+        _ => {
+            let found: Option<Vec<_>> = node.inputs().into_iter().map(|input| rows_that_may_read(input, cte)).collect();
+            Some(found?.concat())
+        }
+    }
+}
+
+/// A part of a plan that has no subquery, and has a row whenever the whole does.
+fn beneath_subqueries(plan: &Logical) -> Option<&Logical> {
+    match plan {
+        _ if !contains(plan, &joins_subquery) => Some(plan),
+        Logical::Join { kind, left, .. } if is_subquery(kind) => beneath_subqueries(left),
+        Logical::Project { input, .. } | Logical::Filter { input, .. } => beneath_subqueries(input),
+        _ => None,
+    }
+}
+
+/// Whether one of the node's own expressions is volatile.
+fn draws(node: &Logical) -> bool {
+    node.exprs().into_iter().any(Expr::is_volatile)
+}
+
+/// Whether two outer rows that have the same values may get different results from a subquery. They cannot if all that is
+/// volatile in it is computed once, as an uncorrelated `ORDER BY random() LIMIT 100` is.
+pub(super) fn is_drawn_for_each_row(plan: &Logical, outer: &Outer) -> bool {
+    match plan {
+        _ if !outer.is_used_in(plan) => is_drawn_anew(plan),
+        _ if draws(plan) => true,
+        Logical::With { definition, body, .. } if !outer.is_used_in(definition) => is_drawn_for_each_row(body, outer),
+        Logical::With { .. } | Logical::Recursive { .. } => plan.is_volatile(),
+        Logical::Join { kind, left, right, .. } if joins_subquery(plan) => {
+            let is_drawn_once = is_subquery(kind) && right.free_columns().is_empty();
+            is_drawn_for_each_row(left, outer) || right.is_volatile() && !is_drawn_once
+        }
+        _ => plan.inputs().into_iter().any(|input| is_drawn_for_each_row(input, outer)),
+    }
 }
 
 /// Whether a part of a subquery draws new values for each outer row, even if it uses none of that row's columns.
@@ -31,7 +132,7 @@ impl Decorrelator<'_> {
 pub(super) fn is_drawn_anew(plan: &Logical) -> bool {
     match plan {
         Logical::Sort { .. } => false,
-        _ if plan.exprs().into_iter().any(Expr::is_volatile) => true,
+        _ if draws(plan) => true,
         Logical::With { body, .. } => is_drawn_anew(body),
         Logical::Join { kind, left, .. } if is_subquery(kind) => is_drawn_anew(left),
         _ => plan.inputs().into_iter().any(is_drawn_anew),

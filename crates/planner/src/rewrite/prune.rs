@@ -30,6 +30,13 @@ fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     exprs.into_iter().any(Expr::runs_even_if_unused)
 }
 
+fn is_grouping(plan: &Logical) -> bool {
+    match plan {
+        Logical::Project { input, .. } => is_grouping(input),
+        _ => matches!(plan, Logical::Aggregate { .. }),
+    }
+}
+
 struct Pruner<'a> {
     rules: &'a Rules,
     has_subqueries: bool,
@@ -89,10 +96,14 @@ impl Pruner<'_> {
                     }
                     _ => false,
                 };
+                // PostgreSQL drops a written join to a grouping, and with it the calls of `nextval` there.
+                let drops_calls = || is_subquery(kind) || is_grouping(right) && !right.has_effect();
                 if changes_nothing
                     && !writes(right)
-                    && (self.has_subqueries && is_subquery(kind) || !right.runs_even_if_unused())
-                    && (*kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination))
+                    && match right.runs_even_if_unused() {
+                        true => self.has_subqueries && drops_calls(),
+                        false => *kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination),
+                    }
                 {
                     *node = left.take();
                     return self.prune(node, wanted);

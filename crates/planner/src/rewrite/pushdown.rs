@@ -351,13 +351,19 @@ fn limited(input: Logical, offset: u64, limit: Option<u64>, pushdown: &Pushdown)
         // This is not optional, because PostgreSQL raises none of the input's errors.
         _ if limit == Some(0) && !writes(&input) => empty(input.outputs()),
         _ if is_empty(&input) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => empty(input.outputs()),
+        // A fence stops only filters.
+        Logical::Limit { input, offset: 0, limit: None } => {
+            let read = limited(*input, offset, limit, pushdown);
+            if matches!(read, Logical::Limit { .. }) { read } else { read.fenced() }
+        }
         // As in PostgreSQL, effects happen for the rows that are skipped, and for none after the last that is wanted.
         Logical::Project { input, exprs } if exprs.iter().any(|(_, expr)| expr.runs_even_if_unused()) => {
             let Some(limit) = limit else {
                 return Logical::Limit { input: Box::new(input.project(exprs)), offset, limit };
             };
             let read = limited(*input, 0, Some(limit.saturating_add(offset)), pushdown).project(exprs);
-            if offset == 0 { read } else { Logical::Limit { input: Box::new(read), offset, limit: None } }
+            // Even without an offset this is a fence, so that no filter comes between the limit and the effects.
+            Logical::Limit { input: Box::new(read), offset, limit: None }
         }
         Logical::Project { input, exprs } if rules.try_fire(Rule::LimitPushdown) => {
             limited(*input, offset, limit, pushdown).project(exprs)
