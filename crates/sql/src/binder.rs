@@ -92,6 +92,8 @@ pub(crate) struct Binder<'a> {
     pub only_exists: Option<*const ast::Select>,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
+    /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
+    pub shares_volatile_calls: bool,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -150,6 +152,7 @@ impl<'a> Binder<'a> {
             deferred: HashMap::new(),
             only_exists: None,
             unshared_calls: 0,
+            shares_volatile_calls: false,
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),

@@ -103,7 +103,7 @@ impl Binder<'_> {
     pub fn may_share_call<'e>(&mut self, arguments: impl IntoIterator<Item = &'e Expr>) -> bool {
         let is_volatile = arguments.into_iter().any(|argument| self.any_operand(argument, Expr::is_volatile));
         self.unshared_calls += usize::from(is_volatile);
-        !is_volatile
+        !is_volatile || self.shares_volatile_calls
     }
 
     /// Aggregates share the work of sorting or grouping by equal expressions. So each volatile value by which one sorts

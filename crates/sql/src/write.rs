@@ -20,7 +20,7 @@ use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
-use crate::scalar::{coerce_or, is_null, not, round_time};
+use crate::scalar::{coerce_or, is_expansion, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source, WholeRow, columns_of};
 use crate::syntax::ast::{MergeAction, Overriding};
 use crate::syntax::{ast, syntax_error};
@@ -323,12 +323,20 @@ impl Binder<'_> {
             None => (Logical::unit(), Vec::new()),
             Some(ast::Query { with: None, body: ast::Body::Values(values), ordering }) if ordering.is_empty() => {
                 let positions = inserted_positions(table, columns, values[0].len())?;
-                let mut rows = self.value_rows(values, |binder, n, value| {
-                    binder.inserted_value(table, positions[n], columns.overriding, value)
+                let mut early = match &values[..] {
+                    [row] if self.may_call_after_defaults() && !row.iter().any(is_expansion) => {
+                        self.in_column_order(table, columns, &positions, row)?
+                    }
+                    _ => BTreeMap::new(),
+                };
+                let mut rows = self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
+                    Some(bound) => Ok(bound),
+                    None => binder.inserted_value(table, positions[n], columns.overriding, value),
                 })?;
+                let mut given = Vec::from_iter(early);
                 let stored = positions.iter().map(|position| &table.columns[*position]);
                 let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
-                let given = positions.into_iter().zip(made.iter().map(|column| Expr::Column(*column))).collect();
+                given.extend(positions.into_iter().zip(made.iter().map(|column| Expr::Column(*column))));
                 if needs_order && rows.len() > 1 {
                     let ordinal = self.columns.add("ordinal", Type::Int8);
                     made.push(ordinal);
@@ -401,6 +409,29 @@ impl Binder<'_> {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => self.default_of(column),
         }
+    }
+
+    /// Binds the only row of VALUES and the defaults between its values in the order of the table's columns, which is
+    /// the order in which PostgreSQL makes their calls.
+    fn in_column_order(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        positions: &[usize],
+        row: &[ast::Expr],
+    ) -> Result<BTreeMap<usize, Expr>> {
+        let written: BTreeMap<_, _> = positions.iter().copied().zip(row).collect();
+        let end = written.keys().last().map_or(0, |last| last + 1);
+        let mut bound = BTreeMap::new();
+        self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
+            for position in 0..end {
+                let written = written.get(&position).copied().unwrap_or(&ast::Expr::Default);
+                let value = binder.inserted_value(table, position, columns.overriding, written)?;
+                let is_drawn = *written == ast::Expr::Default && value.moves_sequence();
+                bound.insert(position, if is_drawn { binder.as_earlier_effect(value)? } else { value });
+            }
+            Ok(bound)
+        })
     }
 
     /// A value for each column, given those at some positions.
@@ -565,7 +596,7 @@ impl Binder<'_> {
         let (late, early): (Vec<_>, Vec<_>) = computed
             .iter()
             .map(|(_, value)| value)
-            .partition(|it| is_replicated && self.waits_for(it, Expr::is_volatile));
+            .partition(|it| is_replicated && self.waits_for(it, |it| it.is_volatile() || it.needs_coordinator()));
         found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
         let deleted = self.attach(deleted, late)?;

@@ -1,5 +1,6 @@
 //! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
 
+use expr::system::FunctionId;
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
@@ -95,6 +96,14 @@ fn take_offset(plan: &mut Logical) -> u64 {
     }
 }
 
+fn is_interpreted(output: &Expr) -> bool {
+    let mut found = false;
+    output.visit(&mut |part| {
+        found |= matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE)
+    });
+    found
+}
+
 impl Binder<'_> {
     /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
     pub fn sort_keys(&mut self, keys: &[ast::OrderKey]) -> Result<Vec<SortKey>> {
@@ -105,6 +114,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn targets(
+        &mut self,
+        outputs: Vec<(String, Expr)>,
+        ordering: &Ordering,
+        distinct: Option<&ast::Distinct>,
+    ) -> Result<Targets> {
+        let shared = std::mem::replace(&mut self.shares_volatile_calls, distinct.is_some());
+        let targets = self.targets_with_keys(outputs, ordering, distinct);
+        self.shares_volatile_calls = shared;
+        targets
+    }
+
+    fn targets_with_keys(
         &mut self,
         outputs: Vec<(String, Expr)>,
         ordering: &Ordering,
@@ -172,7 +193,10 @@ impl Binder<'_> {
             !ordering.is_empty() && targets.exprs.iter().any(|it| self.any_operand(it, Expr::runs_even_if_unused));
         for target in 0..targets.names.len() {
             let output = &targets.exprs[target];
-            let comes_last = output.has_effect() || all_come_last && self.any_operand(output, Expr::is_volatile);
+            // So does a costly output, if there is a limit.
+            let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && is_interpreted(output);
+            let comes_last =
+                output.has_effect() || is_spared || all_come_last && self.any_operand(output, Expr::is_volatile);
             if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
             }
@@ -207,8 +231,9 @@ impl Binder<'_> {
         let (plan, columns) =
             self.project(rows.plan, typed.iter().map(|(name, output)| (name.as_str(), output.clone())))?;
         typed.into_iter().zip(columns).for_each(|((_, output), column)| *output = column.into());
-        let plan =
-            if skipped > 0 { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
+        // This also keeps an outer filter from taking rows away between the limit and the calls.
+        let is_cut = skipped > 0 || all_come_last && ordering.limit.is_some();
+        let plan = if is_cut { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
         Ok(Rows { plan, outputs: rows.outputs })
     }
 

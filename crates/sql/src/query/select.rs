@@ -157,9 +157,10 @@ impl Binder<'_> {
 
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let unshared_calls = self.unshared_calls;
+        let effects = self.calls.effects;
         let bound = self.scalar(item)?;
         self.infer_from(&bound);
-        if self.has_deferred(&bound) || self.unshared_calls > unshared_calls {
+        if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }
         Ok(bound)

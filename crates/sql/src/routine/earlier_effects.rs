@@ -12,7 +12,7 @@ use crate::binder::Binder;
 use crate::invocation::{CallResult, EarlierEffect};
 use crate::syntax::ast;
 
-fn uses_session_state(name: &str) -> bool {
+pub(super) fn uses_session_state(name: &str) -> bool {
     matches!(name, "nextval" | "setval" | "currval" | "lastval" | "set_config" | "current_setting")
         || name.starts_with("pg_advisory_")
         || name.starts_with("pg_try_advisory_")
@@ -21,12 +21,18 @@ fn uses_session_state(name: &str) -> bool {
 impl Binder<'_> {
     /// Takes a call of a built-in function that has been bound to `value`. Returns its result, if it has been made.
     pub fn in_order_of_calls(&mut self, call: &ast::Call, value: Expr) -> Result<Expr> {
-        let can_be_made = self.calls.are_made_first
-            && self.recorder.is_none()
-            && uses_session_state(&call.name)
-            && self.calls.made_once.contains(&call.name.as_ptr())
-            && self.needs_no_row(&value);
-        if !can_be_made {
+        let is_effect = uses_session_state(&call.name) && self.calls.made_once.contains(&call.name.as_ptr());
+        if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
+    }
+
+    /// Whether the defaults of an INSERT of one row may have to be drawn before one of its calls.
+    pub fn may_call_after_defaults(&self) -> bool {
+        !self.calls.made_once.is_empty() && !self.has_writes_in_with
+    }
+
+    /// Takes a value that is computed exactly once. Returns its result, if it has been computed.
+    pub fn as_earlier_effect(&mut self, value: Expr) -> Result<Expr> {
+        if !self.calls.are_made_first || self.recorder.is_some() || !self.needs_no_row(&value) {
             return Ok(value);
         }
         self.calls.effects += 1;

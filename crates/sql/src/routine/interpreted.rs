@@ -12,12 +12,19 @@ use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
 use model::{ObjectId, Result, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 
+use super::earlier_effects::uses_session_state;
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
 use crate::refusal::refuse;
+use crate::scope::Clause;
 use crate::syntax::Command;
+
+/// The first words of the statements that do more than compute or read.
+const STATEMENTS_WITH_EFFECTS: &str = "alter analyze assert call close cluster comment commit copy create deallocate \
+    delete discard do drop execute fetch grant insert listen lock merge notify open perform prepare raise \
+    reassign refresh reindex reset revoke rollback set truncate unlisten update vacuum";
 
 fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
     Expr::SystemFunctionCall { function: Box::new(SystemFunction { id, name: name.to_owned(), is_volatile }), args, ty }
@@ -29,11 +36,10 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     system_call(FunctionId::FAILURE, &routine.name.name, routine.volatility == Volatility::Volatile, args, ty)
 }
 
-fn for_each_row(Call { callee, arguments, .. }: Call) -> Expr {
+fn for_each_row(Call { callee, arguments, .. }: Call, is_volatile: bool) -> Expr {
     let routine = &callee.routine;
     let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
     let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid))].into_iter().chain(arguments).collect();
-    let is_volatile = routine.volatility == Volatility::Volatile;
     system_call(FunctionId::ROUTINE, &routine.name.name, is_volatile, args, callee.columns[0].1)
 }
 
@@ -50,8 +56,38 @@ impl Binder<'_> {
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty),
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
-            CallResult::Varies | CallResult::Effect(..) => for_each_row(call),
+            CallResult::Varies | CallResult::Effect(..) => {
+                let is_volatile = self.may_draw(&call.callee.routine);
+                for_each_row(call, is_volatile)
+            }
         })
+    }
+
+    /// Whether it may show how often a function is called for the same arguments.
+    ///
+    /// VOLATILE is the default, so most such functions only compute. In a correlated subquery, believing them would have
+    /// every pair of an outer and an inner row interpreted. So in a subquery the words of the body are looked at.
+    fn may_draw(&self, routine: &Routine) -> bool {
+        if routine.volatility != Volatility::Volatile {
+            return false;
+        }
+        let is_in_subquery = self.levels.iter().rev().skip(1).any(|level| level.clause != Clause::From);
+        if !is_in_subquery {
+            return true;
+        }
+        let body = routine.body.to_lowercase();
+        let is_in_word = |it: char| it.is_alphanumeric() || it == '_' || it == '$';
+        // A quoted name could be any name.
+        body.contains('"') || body.split(|it| !is_in_word(it)).any(|word| self.may_name_volatile(word))
+    }
+
+    fn may_name_volatile(&self, word: &str) -> bool {
+        let system = self.environment.context().system.as_ref();
+        STATEMENTS_WITH_EFFECTS.split_whitespace().any(|statement| statement == word)
+            || uses_session_state(word)
+            || Expr::Call { name: word.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
+            || system.is_some_and(|system| system.overloads(word).iter().any(|(_, it)| it.is_volatile))
+            || self.catalog.routines_named(word).any(|routine| routine.volatility == Volatility::Volatile)
     }
 
     /// A call in the select list of a function that returns a set.
@@ -90,7 +126,11 @@ impl Binder<'_> {
             }
             CallResult::Varies if self.calls.are_only_defined => Vec::new(),
             CallResult::Varies if !routine.returns_set && call.callee.columns.len() == 1 => {
-                return self.project(Logical::unit(), [("value", for_each_row(call)), ("ordinality", Expr::bigint(1))]);
+                let is_volatile = routine.volatility == Volatility::Volatile;
+                return self.project(
+                    Logical::unit(),
+                    [("value", for_each_row(call, is_volatile)), ("ordinality", Expr::bigint(1))],
+                );
             }
             CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
         };

@@ -92,7 +92,7 @@ impl Search<'_> {
 fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
     let mut operands = operands(expr);
     let kept = match expr {
-        Expr::Infix(..) if operands.iter().any(|operand| matches!(operand, Expr::Literal(Literal::Null))) => 0,
+        Expr::Infix(..) if operands.iter().copied().any(is_null) => 0,
         Expr::And(_) | Expr::Or(_) if operands.iter().any(|operand| matches!(operand, Expr::Literal(_))) => 0,
         Expr::And(_) | Expr::Or(_) => 1,
         Expr::Call(call) if call.filter.is_some() => 0,
@@ -101,6 +101,13 @@ fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
     };
     operands.truncate(kept);
     operands
+}
+
+fn is_null(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(operand, _) => is_null(operand),
+        _ => matches!(expr, Expr::Literal(Literal::Null)),
+    }
 }
 
 /// Those of the common forms. Of a CASE, only what comes first.
