@@ -10,4 +10,4 @@
 
 **Cost:** One more small query and binding for each such call.
 
-**Left:** a column's default is still computed after the statement's interpreted calls.
+**Left:** in VALUES of several rows, the defaults are still computed after the interpreted calls.

@@ -10,4 +10,4 @@
 
 **Cost:** All subqueries of such a statement are exact, which reads the outer rows twice. Run-time filters no longer pass an effect. No format changes, since a stand-in is never sent.
 
-**Left:** a WITH query with an effect that several subqueries or a correlated one read is still computed if no row reaches them. The [two earlier cures](functions.md) kept the join, or the expression, without knowing which were written.
+A WITH query that several subqueries read is [gated too](bug-with-query-has-its-effect-though-no-row-reads-it.md). The [two earlier cures](functions.md) kept the join, or the expression, without knowing which were written.
