@@ -307,9 +307,10 @@ impl Transaction {
             return Ok(());
         }
         let premises: Vec<_> = self.premises.drain(..).map(|(_, premise)| premise).collect();
-        let guards = self.leader.snapshot().await?.catalog().guards(&self.work.catalog, &premises);
+        let latest = self.leader.snapshot().await?.catalog().clone();
+        let guards = latest.guards(&self.work.catalog, &premises);
         if guards.is_empty() {
-            return Ok(());
+            return latest.check_premises(&self.work.catalog, &premises);
         }
         for (guard, mode) in guards {
             self.writer().await?.lock(guard, mode, None).await?;
