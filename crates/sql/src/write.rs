@@ -218,7 +218,7 @@ impl Binder<'_> {
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
                 let relied_on = binder.relied_on.len();
-                let mut outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                let mut outputs = binder.in_clause(Clause::Returning, |binder| binder.returning_list(items))?;
                 // A function in RETURNING is called once the row has been written.
                 binder.writes_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);

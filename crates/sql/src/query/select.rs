@@ -11,6 +11,7 @@ use plan::logical::Logical;
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::deferred::Deferred;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level, unqualified_fields};
 use crate::set_functions::Set;
@@ -32,7 +33,7 @@ impl Binder<'_> {
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
             binder.define_windows(&select.windows)?;
-            let (outputs, modifiers) = binder.select_list_with_modifiers(&select.outputs)?;
+            let (outputs, modifiers) = binder.select_list(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
@@ -119,11 +120,21 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    pub fn select_list(&mut self, items: &[ast::Output]) -> Result<Vec<(String, Expr)>> {
-        Ok(self.select_list_with_modifiers(items)?.0)
+    /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
+    pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
+        let (mut outputs, modifiers) = self.select_list(items)?;
+        for ((name, output), modifier) in outputs.iter_mut().zip(modifiers) {
+            if self.modifier_of_column(output) != modifier {
+                let column = self.column_for(name.clone(), output);
+                self.columns.set_modifier(column, modifier);
+                let value = std::mem::replace(output, column.into());
+                self.deferred.insert(column.id, Deferred::Computed(column, value));
+            }
+        }
+        Ok(outputs)
     }
 
-    fn select_list_with_modifiers(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Option<Modifier>>)> {
+    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Option<Modifier>>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {

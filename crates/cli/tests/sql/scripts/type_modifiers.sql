@@ -33,5 +33,8 @@ BEGIN
     INSERT INTO made_variables (total, more) VALUES (r.amount * 100, r.more);
 END $$;
 SELECT * FROM made_variables;
+CREATE TABLE made_returning AS WITH changed AS (
+    UPDATE bill SET amount = amount RETURNING amount, amount::numeric AS loose, (amount / 3)::numeric(9, 1) AS third, note::varchar(1)
+) SELECT * FROM changed;
 SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
 WHERE (relname LIKE 'made\_%' OR relname = 'plain') AND attnum > 0 AND pg_table_is_visible(c.oid) ORDER BY 1, attnum;
