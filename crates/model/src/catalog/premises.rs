@@ -8,7 +8,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use super::{Catalog, CatalogChange, DATABASE, Definition, QualifiedName, Relation, changed_meanwhile, still_needed};
+use super::{
+    Catalog, CatalogChange, DATABASE, Definition, QualifiedName, Relation, TableColumn, changed_meanwhile, still_needed,
+};
 use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -18,12 +20,17 @@ pub enum Premise {
     Column(ObjectId, ColumnNumber, Type, Option<u8>),
     /// These columns of a table determine its others.
     PrimaryKey(ObjectId, Vec<ColumnNumber>),
+    /// A table's column of this name, if it still has one, has this number. ATTACH and EXCHANGE may give it another.
+    Numbered(ObjectId, String, ColumnNumber),
+    /// No other views than these read a table or a partition, whose columns are getting other numbers.
+    ReadOnlyBy(ObjectId, BTreeSet<ObjectId>),
 }
 
 impl Premise {
     fn object(&self) -> ObjectId {
         match self {
             Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
+            Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) => *id,
         }
     }
 }
@@ -31,6 +38,10 @@ impl Premise {
 /// An object's guard is locked by an id that no object has, so nothing but a commit ever waits for one.
 fn guard(object: ObjectId) -> ObjectId {
     ObjectId(object.0 | 1 << 31)
+}
+
+fn is_renumbered(name: &str, number: ColumnNumber, columns: &[TableColumn]) -> bool {
+    columns.iter().any(|column| column.name == name && column.number != number)
 }
 
 /// The view that a change gives another query, which could close a cycle.
@@ -45,7 +56,30 @@ impl Catalog {
             Premise::Exists(id) => self.access(*id).is_some(),
             Premise::Column(table, number, ..) => self.column_premise(*table, *number).as_ref() == Some(premise),
             Premise::PrimaryKey(table, _) => self.key_premise(*table).as_ref() == Some(premise),
+            Premise::Numbered(id, name, number) => {
+                self.root_table(*id).is_none_or(|table| !is_renumbered(name, *number, &table.columns))
+            }
+            Premise::ReadOnlyBy(id, views) => self.dependents(*id).all(|view| views.contains(&view.id())),
         }
+    }
+
+    /// Those of a definition that is being made. One that is there already follows its columns to new numbers.
+    fn premises_of_new<'a>(&'a self, definition: &'a Definition) -> impl Iterator<Item = Premise> {
+        let numbered = definition.columns().filter_map(|(id, number)| {
+            let column = self.root_table(id)?.columns.iter().find(|column| column.number == number)?;
+            Some(Premise::Numbered(id, column.name.clone(), number))
+        });
+        self.premises_of(definition).chain(numbered)
+    }
+
+    /// That of a change which gives a table's columns other numbers.
+    fn renumbering_premise(&self, old: &Relation, new: &Relation) -> Option<Premise> {
+        let columns = match new {
+            Relation::Partition(partition) => &self.root_table(partition.table)?.columns,
+            _ => new.columns(),
+        };
+        let renumbers = old.as_table()?.columns.iter().any(|own| is_renumbered(&own.name, own.number, columns));
+        renumbers.then(|| Premise::ReadOnlyBy(old.id(), self.dependents(old.id()).map(Relation::id).collect()))
     }
 
     fn column_premise(&self, table: ObjectId, number: ColumnNumber) -> Option<Premise> {
@@ -73,12 +107,13 @@ impl Catalog {
             match change {
                 CatalogChange::Create(new, _) => {
                     premises.extend(in_schema(new.name()));
-                    premises.extend(new.definitions().flat_map(|definition| self.premises_of(definition)));
+                    premises.extend(new.definitions().flat_map(|definition| self.premises_of_new(definition)));
                 }
                 CatalogChange::Replace { old, new } => {
                     premises.extend(in_schema(new.name()).filter(|_| new.name().schema != old.name().schema));
                     let added = new.definitions().filter(|added| old.definitions().all(|kept| kept != *added));
-                    premises.extend(added.flat_map(|definition| self.premises_of(definition)));
+                    premises.extend(added.flat_map(|definition| self.premises_of_new(definition)));
+                    premises.extend(self.renumbering_premise(old, new));
                 }
                 CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
                     premises.extend(in_schema(&new.name));
@@ -106,6 +141,7 @@ impl Catalog {
                     .is_some_and(|new| new.columns == old.columns && new.determining_key() == old.determining_key());
                 (!is_alike).then_some(old.id)
             }
+            CatalogChange::Replace { old: Relation::Partition(old), .. } => Some(old.id),
             _ => None,
         };
         changes.iter().filter_map(disturbs).filter(|id| self.access(*id).is_some()).map(|id| self.whole(id)).collect()

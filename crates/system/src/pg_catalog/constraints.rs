@@ -71,7 +71,8 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         coninhcount: Int4 = 0,
         connoinherit: Bool = !matches!(constraint, Constraint::Check(check) if !check.is_uninherited),
         conkey: INT2_ARRAY = numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns()))),
-        confkey: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.referenced.clone())),
+        confkey: INT2_ARRAY = as_foreign(constraint)
+            .and_then(|foreign| numbers(shown_numbers(snapshot, foreign.table, &foreign.referenced))),
         conpfeqop: OID_ARRAY = NULL,
         conppeqop: OID_ARRAY = NULL,
         conffeqop: OID_ARRAY = NULL,

@@ -59,3 +59,9 @@ DROP SEQUENCE tickets CASCADE;
 DROP FUNCTION is_fine CASCADE;
 INSERT INTO later_all (day) VALUES (21) RETURNING id;
 INSERT INTO later (id, day) VALUES (-1, 21);
+
+-- A partition's own default must suit a new type.
+ALTER TABLE usual ALTER note SET DEFAULT 'own';
+ALTER TABLE ONLY charge ALTER note DROP DEFAULT;
+DROP VIEW of_other, earlier;
+ALTER TABLE charge ALTER note TYPE int USING 0;

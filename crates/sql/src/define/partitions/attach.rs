@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Branch, CatalogChange, CheckConstraint, Definition, Distribution, Index, NamedPartition, OwnColumns, Part,
-    Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
+    Branch, CatalogChange, CheckConstraint, Definition, Distribution, ForeignKey, Index, NamedPartition, OwnColumns,
+    Part, Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
@@ -187,11 +187,23 @@ impl Binder<'_> {
             root.enforced_keys().any(|key| key.implies(&own))
         };
         refuse(!table.enforced_keys().all(is_kept), "a partition with a key that its table does not enforce")?;
+        // A partition has no foreign keys of its own. One that only forbids is a hint, whose loss changes no statement.
+        let is_lost = |own: &ForeignKey| {
+            let columns: Vec<_> = own.columns.iter().map(|number| numbers[number]).collect();
+            let is_alike = |it: &ForeignKey| {
+                (&it.columns, it.table, &it.referenced, it.options)
+                    == (&columns, own.table, &own.referenced, own.options)
+            };
+            let acts = own.options.on_delete.changes_rows() || own.options.on_update.changes_rows();
+            acts && !root.foreign_keys.iter().any(is_alike)
+        };
+        refuse(table.foreign_keys.iter().any(is_lost), "a partition with a referential action that its table lacks")?;
         let is_renumbered = numbers.iter().any(|(own, new)| own != new);
         let mut comments = Vec::new();
         if is_renumbered {
             let ids: Vec<_> = self.catalog.descendants(table.id).into_iter().chain([table.id]).collect();
             self.renumber_in_views(&ids, &numbers)?;
+            self.renumber_in_foreign_keys(table.id, &ids, &numbers)?;
             for (id, column) in itertools::iproduct!(ids, &table.columns) {
                 let subject = |number| Subject::Object(id, Part::Column(number));
                 if let Some(text) = self.catalog.comment(subject(column.number)) {
@@ -237,6 +249,26 @@ impl Binder<'_> {
             };
             *query = renumbered(query);
             self.replace(old, new)?;
+        }
+        Ok(())
+    }
+
+    /// The same for the foreign keys that refer to them, but for those of the incoming table itself.
+    fn renumber_in_foreign_keys(
+        &mut self,
+        incoming: ObjectId,
+        ids: &[ObjectId],
+        numbers: &HashMap<ColumnNumber, ColumnNumber>,
+    ) -> Result<()> {
+        let refers =
+            |table: &&Arc<Table>| table.id != incoming && table.foreign_keys.iter().any(|it| ids.contains(&it.table));
+        for old in self.catalog.tables().filter(refers).cloned().collect::<Vec<_>>() {
+            let mut new = Table::clone(&old);
+            let keys = new.foreign_keys.iter_mut().filter(|foreign| ids.contains(&foreign.table));
+            for number in keys.flat_map(|foreign| &mut foreign.referenced) {
+                *number = numbers.get(number).copied().unwrap_or(*number);
+            }
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(())
     }

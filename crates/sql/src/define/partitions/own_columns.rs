@@ -82,13 +82,25 @@ impl Binder<'_> {
         for id in self.catalog.descendants(old.id) {
             let own = self.named_partition(id)?.own.clone();
             last.take_if(|(seen, _)| *seen != own);
+            let is_new = last.is_none();
             let (_, followed) = last.get_or_insert_with(|| (own.clone(), follow(own.as_ref())));
+            if is_new {
+                self.check_own_defaults(followed.as_ref(), old, new)?;
+            }
             if *followed != own {
                 self.lock(old.id, LockMode::Exclusive);
                 self.set_own_columns(id, followed.clone())?;
             }
         }
         Ok(())
+    }
+
+    /// A partition's own default must suit a column's new type, as its table's must.
+    fn check_own_defaults(&mut self, own: Option<&OwnColumns>, old: &Table, new: &Table) -> Result<()> {
+        let is_retyped =
+            |column: &&TableColumn| old.columns.iter().any(|it| it.number == column.number && it.ty != column.ty);
+        let columns = own.map(|own| own.applied_to(&new.columns)).unwrap_or_default();
+        columns.iter().filter(is_retyped).try_for_each(|column| self.describing().default_of(column).map(drop))
     }
 
     /// SET DEFAULT or DROP DEFAULT on a partition. The caller replaces the partition itself.
