@@ -10,4 +10,4 @@
 
 **Cost.** A change to a partition takes its table's guard as it commits. No format changes.
 
-What is left: a coordinator that applied such a field on the earlier build still lacks it, until the relation is next replaced, and gives its sessions the old behaviour. And only the later build accepts a COMMENT on a partition's own check. So attach no table, and write no such comment, while builds are mixed.
+What is left: a coordinator that applied such a field on the earlier build still lacks it, until the relation is next replaced, and gives its sessions the old behaviour. A leader compares all the fields before it proposes a commit, so it answers 40001 to a session whose copy differs from its own. And only the later build accepts a COMMENT on a partition's own check. So attach no table, and write no such comment, while builds are mixed.
