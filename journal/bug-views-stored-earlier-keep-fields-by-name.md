@@ -4,6 +4,6 @@
 
 **Cause.** A stored definition is not bound again when a cluster is upgraded.
 
-**Not fixed.** `CREATE OR REPLACE VIEW` with the same text mends such a view. So does a dump and restore.
+**Not fixed.** `CREATE OR REPLACE VIEW` with the same text mends such a view, if it comes before the rename.
 
 **Tests.** None: this build cannot store such a view, and release 0.1's folder has none.
