@@ -124,10 +124,10 @@ impl Aggregate {
         Aggregate::new(function, vec![partial.into()], self.ty)
     }
 
-    /// Whether an argument that is too small to hold makes no difference beside the others.
+    /// Whether an argument that is too small to hold makes no difference beside the others, or else shows in the result.
     pub fn hides_tiny_terms(&self) -> bool {
         use AggregateFunction::*;
-        matches!(self.function, Sum | Max | Moments | PowerSums) || self.function == Count && !self.distinct
+        matches!(self.function, Sum | Max | Min | Moments | PowerSums) || self.function == Count && !self.distinct
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {

@@ -1,6 +1,6 @@
 //! Finds the numeric columns whose digits reach the client or a table. Any other may underflow.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, add_seen_columns};
 use model::Type;
@@ -11,28 +11,36 @@ use crate::stream::{self, Rows};
 
 pub struct SeenNumerics {
     pub columns: HashSet<ColumnId>,
-    root: NodeId,
-    /// The positions of the results that are chosen from among many values. Only the chosen ones must have their digits.
-    chosen: Vec<usize>,
+    /// The positions of a node's results that are chosen from among many values. Only the chosen ones must have their digits.
+    chosen: HashMap<NodeId, Vec<usize>>,
 }
 
 impl SeenNumerics {
     pub fn of(root: &Node) -> Self {
-        let chosen_columns = chosen_among_powers(root);
-        let is_chosen = |column: &Column| column.ty == Type::Numeric && chosen_columns.contains(&column.id);
-        let chosen = (0..root.columns.len()).filter(|&position| is_chosen(&root.columns[position])).collect();
+        let has_power = has_numeric_call(root, &["exp", "^", "power", "pow"]);
+        let chosen_last = if has_power { extremes_and_top_keys(root) } else { HashSet::new() };
+        let mut chosen = HashMap::from([(root.id, numeric_positions(root, &chosen_last))]);
         let mut columns = HashSet::new();
-        add_all(root.columns.iter().filter(|column| !is_chosen(column)), &mut columns);
+        add_all(root.columns.iter().filter(|column| !chosen_last.contains(&column.id)), &mut columns);
         trace(root, &mut columns);
-        Self { columns, root: root.id, chosen }
+        // Without a power, a faint value is more likely to be what a difference has left.
+        if has_power || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"]) {
+            let mut checked = HashSet::new();
+            root.visit(&mut |node| {
+                // The groups that a HAVING leaves out are not seen.
+                let source = if matches!(node.operator, Operator::Filter(_)) { &node.inputs[0] } else { node };
+                let is_due = |id: &ColumnId| columns.contains(id) && checked.insert(*id);
+                let seen = extremes_of(source).into_iter().filter(is_due).collect();
+                chosen.entry(node.id).or_default().extend(numeric_positions(node, &seen));
+            });
+        }
+        chosen.retain(|_, positions| !positions.is_empty());
+        Self { columns, chosen }
     }
 
-    /// Has the root's rows fail if a chosen value has underflowed.
+    /// Has the node's rows fail if a chosen value has underflowed.
     pub fn check(&self, node: &Node, rows: Rows) -> Rows {
-        if node.id != self.root || self.chosen.is_empty() {
-            return rows;
-        }
-        let chosen = self.chosen.clone();
+        let Some(chosen) = self.chosen.get(&node.id).cloned() else { return rows };
         stream::map(rows, move |batch| {
             if batch.rows() > 0 {
                 chosen.iter().try_for_each(|&position| expr::check_not_faint(batch.column(position)))?;
@@ -42,32 +50,63 @@ impl SeenNumerics {
     }
 }
 
-/// The maxima and the keys of sorts beneath a limit, if the plan has a power. Without one, a faint value is more likely to be what
-/// a difference has left.
-fn chosen_among_powers(root: &Node) -> HashSet<ColumnId> {
+fn numeric_positions(node: &Node, wanted: &HashSet<ColumnId>) -> Vec<usize> {
+    let is_wanted = |column: &Column| column.ty == Type::Numeric && wanted.contains(&column.id);
+    (0..node.columns.len()).filter(|&position| is_wanted(&node.columns[position])).collect()
+}
+
+/// The plan's maxima and minima, and the keys of its sorts beneath a limit.
+fn extremes_and_top_keys(root: &Node) -> HashSet<ColumnId> {
     let mut chosen = HashSet::new();
-    let mut has_power = false;
     let mut has_limit = false;
     root.visit(&mut |node| match &node.operator {
-        Operator::Project(exprs) => has_power |= exprs.iter().any(|(_, expr)| has_numeric_power(expr)),
-        Operator::Aggregate { aggregates, .. } => {
-            has_power |= aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(has_numeric_power);
-            let maxima = aggregates.iter().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Max);
-            chosen.extend(maxima.map(|(column, _)| column.id));
-        }
         Operator::Limit { .. } => has_limit = true,
         Operator::Sort { keys, .. } if has_limit => {
             chosen.extend(keys.iter().filter_map(|key| Some(key.expr.as_column()?.id)));
         }
-        _ => {}
+        _ => chosen.extend(extremes_of(node)),
     });
-    if has_power { chosen } else { HashSet::new() }
+    chosen
 }
 
-fn has_numeric_power(expr: &Expr) -> bool {
+/// The maxima and minima that this node finishes.
+fn extremes_of(node: &Node) -> Vec<ColumnId> {
+    if matches!(node.operator, Operator::Aggregate { partial: true, .. }) {
+        return Vec::new();
+    }
+    let is_extreme = |it: &Aggregate| matches!(it.function, AggregateFunction::Max | AggregateFunction::Min);
+    aggregates_of(node)
+        .into_iter()
+        .filter(|(_, aggregate)| is_extreme(aggregate))
+        .map(|(column, _)| column.id)
+        .collect()
+}
+
+fn aggregates_of(node: &Node) -> Vec<(&Column, &Aggregate)> {
+    let window = match &node.operator {
+        Operator::Aggregate { aggregates, .. } => return aggregates.iter().map(|(column, it)| (column, it)).collect(),
+        Operator::Window(window) => window,
+        Operator::PiecewiseWindow(piecewise) => &piecewise.window,
+        _ => return Vec::new(),
+    };
+    let aggregates = window.calls.iter().filter_map(|(column, call)| match &call.function {
+        WindowFunction::Aggregate(aggregate) => Some((column, aggregate)),
+        _ => None,
+    });
+    aggregates.collect()
+}
+
+/// Whether a projection or an aggregate calls one of these functions for a numeric.
+fn has_numeric_call(root: &Node, names: &[&str]) -> bool {
     let mut is_found = false;
-    expr.visit(&mut |part| {
-        is_found |= matches!(part, Expr::Call { name, ty: Type::Numeric, .. } if matches!(&**name, "exp" | "^" | "power" | "pow"));
+    let mut search = |expr: &Expr| {
+        expr.visit(&mut |part| {
+            is_found |= matches!(part, Expr::Call { name, ty: Type::Numeric, .. } if names.contains(&&**name));
+        });
+    };
+    root.visit(&mut |node| match &node.operator {
+        Operator::Project(exprs) => exprs.iter().for_each(|(_, expr)| search(expr)),
+        _ => aggregates_of(node).into_iter().flat_map(|(_, aggregate)| aggregate.exprs()).for_each(&mut search),
     });
     is_found
 }

@@ -12,21 +12,36 @@ use crate::{ColumnId, Expr, Meaning};
 
 /// What is lost in an underflow lies 16 places beyond these.
 const MOST_PLACES_SEEN: u8 = 22;
+/// A faint value may lie on the wrong side of a constant that is smaller than this.
+const LEAST_THRESHOLD: f64 = 1e-32;
 
 /// Whether the expression shows no more than the first places of its operands, or else notices that they are faint.
 pub(super) fn hides_far_places(expr: &Expr) -> bool {
     match expr {
         Expr::Cast { to: Type::Decimal { scale, .. }, .. } => *scale <= MOST_PLACES_SEEN,
         Expr::Cast { to, .. } => to.is_integer(),
-        Expr::Compare(..) | Expr::IsNull(_) => true,
+        Expr::Compare(_, left, right) => !is_minute_literal(left) && !is_minute_literal(right),
+        Expr::IsNull(_) => true,
         Expr::Call { name, args, ty } => match (&**name, ty) {
             ("round" | "trunc", Type::Decimal { .. }) | ("scale" | "(power_sums)" | "(moments)", _) => true,
+            ("floor" | "ceil" | "ceiling" | "sign", Type::Decimal { .. }) => true,
+            ("width_bucket", _) => args.iter().skip(1).all(|bound| matches!(bound, Expr::Literal(..))),
             ("to_char", _) => args.last().is_some_and(is_template_without_exponent),
             (_, Type::Numeric) => matches!(expr.meaning(), Some(Meaning::NumericSum | Meaning::Extreme)),
             _ => false,
         },
         _ => false,
     }
+}
+
+fn is_minute_literal(expr: &Expr) -> bool {
+    let size = match expr {
+        Expr::Literal(Value::Float(value), _) => *value,
+        Expr::Literal(Value::Numeric(value), _) => value.mantissa as f64 / 10f64.powi(value.scale.into()),
+        Expr::Literal(Value::Int(units), Type::Decimal { scale, .. }) => *units as f64 / 10f64.powi((*scale).into()),
+        _ => return false,
+    };
+    size != 0.0 && size.abs() < LEAST_THRESHOLD
 }
 
 fn is_template_without_exponent(template: &Expr) -> bool {

@@ -94,7 +94,12 @@ impl Call {
             return Ok(());
         }
         let results = View::new(result.array(), self.ty, result.is_scalar());
-        faint::check_not_both_faint(&results, &self.views(args), result.array().len())
+        let operands = self.views(args);
+        if let (Some(Meaning::NumericSum), [left, right]) = (self.overload.meaning, &operands[..]) {
+            // Their difference may be zero, which is not faint.
+            faint::check_not_both_faint(left, std::slice::from_ref(right), result.array().len())?;
+        }
+        faint::check_not_both_faint(&results, &operands, result.array().len())
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {

@@ -11,3 +11,7 @@ SELECT id, round(exp(-age) / sum(exp(-age)) OVER (), 6) FROM visit ORDER BY id;
 WITH weighted AS MATERIALIZED (SELECT id, exp(-age) AS weight FROM visit) SELECT id, round(weight, 4) FROM weighted ORDER BY id;
 SELECT id FROM visit ORDER BY exp(-age) DESC LIMIT 3;
 SELECT customer FROM visit GROUP BY customer ORDER BY sum(exp(-2 * age)) DESC LIMIT 3;
+SELECT floor(100 * exp(-age)), ceil(exp(-age)), sign(amount * exp(-age)), width_bucket(exp(-age), 0, 1, 10), count(*)
+    FROM visit GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4;
+SELECT round(min(exp(-age)), 4), max(exp(-age)) * 100 FROM visit;
+SELECT customer, 100 * max(exp(-2 * age)) FROM visit GROUP BY customer HAVING max(exp(-2 * age)) > 0.001 ORDER BY customer;
