@@ -7,10 +7,27 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Role, Roles};
+use itertools::Itertools;
+use model::catalog::{CatalogChange, Role, Roles, access_changed_meanwhile};
+use model::{Result, RoleId};
 
 pub(crate) fn are_among(changes: &[CatalogChange]) -> bool {
     changes.iter().any(|change| matches!(change, CatalogChange::ReplaceRole { .. }))
+}
+
+/// Only a session that may still administer roles may replace a password that it has not seen. Any other could undo a
+/// reset, with a statement that it made before it lost that right.
+pub(crate) fn check_may_overwrite_passwords(changes: &[CatalogChange], latest: &Roles, user: RoleId) -> Result<()> {
+    let replaced = changes.iter().filter_map(|change| match change {
+        CatalogChange::ReplaceRole { old, new } if new.password != old.password => Some(old),
+        _ => None,
+    });
+    let is_stale = |old: &Arc<Role>| latest.get(old.id).is_some_and(|now| now.password != old.password);
+    let is_administrator = |role: &Arc<Role>| latest.can_create_roles(role.id) && latest.is_member_of(user, role.id);
+    if replaced.unique_by(|old| old.id).any(is_stale) && !latest.iter().any(is_administrator) {
+        return Err(access_changed_meanwhile());
+    }
+    Ok(())
 }
 
 /// The last password to commit stands. Two changes of the settings still conflict, as do any others.

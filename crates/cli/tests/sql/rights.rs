@@ -201,6 +201,16 @@ async fn a_role_that_alters_itself_fails_neither_a_longer_transaction_nor_a_new_
 }
 
 #[tokio::test]
+async fn a_dismissed_administrators_open_transaction_does_not_undo_a_new_password() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE ROLE bob LOGIN PASSWORD 'his'; ALTER ROLE ann CREATEROLE").await;
+    ann.run("BEGIN; ALTER ROLE bob PASSWORD 'hers'").await;
+    admin.run("ALTER ROLE ann NOCREATEROLE; ALTER ROLE bob PASSWORD NULL").await;
+    assert_eq!(state_of(&ann, "COMMIT").await, "40001");
+    assert_eq!(admin.value("SELECT rolpassword IS NULL FROM pg_authid WHERE rolname = 'bob'").await, "t");
+}
+
+#[tokio::test]
 async fn greenplums_partitions_get_the_default_privileges_that_their_table_still_has() {
     let (_cluster, admin, ann) = admin_and_ann().await;
     admin.run("ALTER DEFAULT PRIVILEGES GRANT SELECT, DELETE ON TABLES TO ann").await;

@@ -652,7 +652,7 @@ pub fn changed_meanwhile() -> SqlError {
         .hint("Run the transaction again.")
 }
 
-fn access_changed_meanwhile() -> SqlError {
+pub fn access_changed_meanwhile() -> SqlError {
     SqlError::new(SqlState::SERIALIZATION_FAILURE, "a role or a grant was changed by another transaction")
         .hint("Run the transaction again.")
 }

@@ -23,7 +23,9 @@ impl Session {
     pub(super) async fn rebase_role_changes(&mut self) -> Result<()> {
         self.wait_for_lock(ROLES, LockMode::Exclusive).await?;
         let latest = self.leader.snapshot().await?;
+        let user = self.session_role();
         let changes = &mut Arc::make_mut(&mut self.open_transaction().work).catalog;
+        role_changes::check_may_overwrite_passwords(changes, latest.catalog().roles(), user)?;
         *changes = role_changes::rebased(changes, latest.catalog().roles()).into_owned();
         Ok(())
     }
