@@ -11,3 +11,5 @@ killed 5 s later. The leader then ran out of memory on each start, and the clust
 repeated by hand: with 13 to 24 sessions and kills after 2 to 8 s, the cluster was back within 2 s, and no restarted coordinator passed 480 MiB.
 
 **Cost.** A large commit may wait for others, and for a snapshot. Each record is measured once more.
+
+openraft drops a request for a snapshot while it builds one. If an installed snapshot had overtaken that one, the purge waited for a thousand more entries, and large commits with it. The request is now repeated. This was found by reading, and has no test.

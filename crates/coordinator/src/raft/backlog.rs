@@ -6,7 +6,9 @@
 //! Invariant: the large records that have been proposed and not applied take at most [`MOST_RECORD_BYTES`] together.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use openraft::metrics::WaitError;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use super::bounds::MOST_RECORD_BYTES;
@@ -17,6 +19,7 @@ const LOG_BYTES_BETWEEN_SNAPSHOTS: usize = 8 << 20;
 const MOST_UNPURGED_BYTES: usize = 2 * LOG_BYTES_BETWEEN_SNAPSHOTS;
 /// Every session together could not fill the log with records of this size, so they never wait.
 const SMALL_RECORD_BYTES: usize = 8 << 10;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Backlog {
     /// A permit for each byte.
@@ -52,9 +55,15 @@ impl Backlog {
             let due_at = *self.purged_at.borrow() + LOG_BYTES_BETWEEN_SNAPSHOTS;
             let log_bytes = applied.wait_for(|now| now.log_bytes > due_at).await.ok()?.log_bytes;
             let before = raft.wait(None).metrics(|_| true, "the last snapshot").await.ok()?.snapshot;
-            raft.trigger().snapshot().await.ok()?;
             let is_made = |now: &openraft::RaftMetrics<_>| now.snapshot > before || now.snapshot == now.last_applied;
-            let covered = raft.wait(None).metrics(is_made, "a snapshot").await.ok()?.snapshot;
+            let covered = loop {
+                // openraft drops the request while it builds a snapshot, even one that an installed snapshot has overtaken.
+                raft.trigger().snapshot().await.ok()?;
+                match raft.wait(Some(ASK_AGAIN_AFTER)).metrics(is_made, "a snapshot").await {
+                    Err(WaitError::Timeout(..)) => {}
+                    made => break made.ok()?.snapshot,
+                }
+            };
             raft.trigger().purge_log(covered.map_or(0, |id| id.index)).await.ok()?;
             self.purged_at.send_replace(log_bytes);
         }
