@@ -61,6 +61,25 @@ async fn a_file_log_knows_a_file_that_it_has_under_another_name() {
 }
 
 #[tokio::test]
+async fn a_file_log_takes_a_link_in_a_folder_of_another_value_for_another_file() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    session.run("COPY (SELECT 'a' AS name) TO 'id=1/' (FORMAT parquet)").await;
+    session.run("CREATE TABLE snapshot (id int, name text)").await;
+    let mut paths = fs::read_dir(folder.join("id=1")).unwrap().map(|entry| entry.unwrap().path());
+    let file = paths.find(|path| path.extension().is_some_and(|it| it == "parquet")).unwrap();
+    for name in ["id=2", "id=3"] {
+        fs::create_dir(folder.join(name)).unwrap();
+    }
+    fs::hard_link(&file, folder.join("id=2/a.parquet")).unwrap();
+    symlink(&file, folder.join("id=3/a.parquet")).unwrap();
+    symlink("id=2", folder.join("latest")).unwrap();
+    for path in ["id=1", "id=2", "id=3", "id=1", "id=2", "id=3", "latest"] {
+        session.run(&format!("COPY snapshot FROM '{path}' (FORMAT parquet, FILE_LOG loaded)")).await;
+    }
+    assert_eq!(session.rows("SELECT id FROM snapshot ORDER BY id").await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
 async fn no_second_file_log_is_made_because_the_loader_may_not_read_the_first() {
     const LOAD: &str = "COPY t FROM 'a.csv' (FORMAT csv, FILE_LOG loaded)";
     let (_cluster, session, folder) = cluster_with_folder(3, 1).await;

@@ -30,7 +30,9 @@ impl<'a> Aliases<'a> {
     /// Whether the file has been loaded into its table under another name. `listed` is the entry that it would get.
     pub async fn have(&mut self, file: &LoadFile, listed: &Entry, log: &str, dispatch: &Dispatch) -> Result<bool> {
         let alike = self.alike.get(&likeness(listed)).into_iter().flatten();
-        let alike: Vec<_> = alike.copied().filter(|entry| entry.table == listed.table).collect();
+        let may_be_its =
+            |entry: &&Entry| entry.table == listed.table && !give_other_values(&entry.key.1, &listed.key.1);
+        let alike: Vec<_> = alike.copied().filter(may_be_its).collect();
         if alike.is_empty() {
             return Ok(false);
         }
@@ -56,6 +58,23 @@ impl<'a> Aliases<'a> {
             .detail("They have one size and one time of change, and the old name no longer leads to such a file.")
             .hint(format!("If it is, correct the name in {log}. To load it all the same, delete that row.")))
     }
+}
+
+/// The name under which a file is logged. Its links are followed, unless that would lose the values of its folders.
+pub(super) fn logged_name(file: &LoadFile) -> &str {
+    let reached = &file.version.name;
+    let values = folder_values(reached);
+    file.real_name.as_ref().filter(|real| values.is_empty() || values == folder_values(real)).unwrap_or(reached)
+}
+
+/// One file has other rows under `day=1` than under `day=2`, and a copy of a snapshot is often a link to the last.
+fn give_other_values(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(folder_values);
+    !one.is_empty() && !other.is_empty() && one != other
+}
+
+fn folder_values(name: &str) -> Vec<&str> {
+    name.rsplit('/').skip(1).filter(|folder| folder.contains('=')).collect()
 }
 
 fn likeness(entry: &Entry) -> (&str, i128, i128) {

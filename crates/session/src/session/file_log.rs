@@ -18,7 +18,7 @@ use sql::{Parsed, Statement, Write};
 
 use super::Session;
 use super::environment::Environment;
-use super::file_aliases::Aliases;
+use super::file_aliases::{Aliases, logged_name};
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
 use crate::provisions::Provisions;
@@ -29,7 +29,7 @@ const SECOND: i128 = 1_000_000_000;
 
 /// A row of the log, apart from its time.
 pub(super) struct Entry {
-    /// The host, which is empty for a shared folder, and the file's name with its links followed.
+    /// The host, which is empty for a shared folder, and the file's [`logged_name`].
     pub key: (String, String),
     pub table: String,
     pub bytes: i128,
@@ -298,7 +298,7 @@ impl Entry {
         let digest = |tag: &String| 1 + model::xxh3::hash(tag.trim_matches('"').as_bytes(), 0) % (SECOND as u64 - 1);
         let modified = file.version.modified + Duration::from_nanos(file.version.tag.as_ref().map_or(0, digest));
         Entry {
-            key: (host, file.real_name.as_ref().unwrap_or(&file.version.name).clone()),
+            key: (host, logged_name(file).to_owned()),
             table: table.to_owned(),
             bytes: file.version.bytes.into(),
             modified_ns: nanoseconds(modified),
