@@ -73,4 +73,4 @@ pub use statement::{
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, DeclaredType, NameConflict, Variable, Variables};
+pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

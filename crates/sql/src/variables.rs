@@ -17,6 +17,8 @@ pub struct Variables {
     /// How many of the first are also known as `$1`, `$2` and so on.
     pub numbered: usize,
     pub on_conflict: NameConflict,
+    /// As in PostgreSQL, every text variable has the collation of the call's arguments.
+    pub letters: Letters,
 }
 
 #[derive(Clone)]
@@ -46,6 +48,22 @@ pub enum NameConflict {
     Error,
     UseColumn,
     UseVariable,
+}
+
+/// The letters that have cases under a collation.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Letters {
+    /// No collation was named, so any that this meets wins.
+    #[default]
+    Default,
+    Ascii,
+    Unicode,
+    InDoubt,
+}
+
+impl Letters {
+    /// Each is at the position of its number.
+    pub const ALL: [Self; 4] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt];
 }
 
 impl Variables {

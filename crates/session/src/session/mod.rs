@@ -11,6 +11,7 @@
 //! | `portals` | begins the protocol's portals, and keeps cursors from going on past rows that were lost |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
+//! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `roles` | brings changes to roles up to date before they commit |
 //! | `commit` | ends the transaction |
@@ -33,6 +34,7 @@ mod reorganize;
 mod reshape;
 mod roles;
 mod routines;
+mod sequences;
 mod statements;
 
 use std::collections::HashMap;
@@ -40,7 +42,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{DrawnValues, Fields, ReadView, Rows};
+use dispatch::{DrawnValues, Fields, OwnSequences, ReadView, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, Type};
@@ -94,6 +96,7 @@ pub struct Session {
     notices: Vec<SqlError>,
     routines: Routines,
     drawn: Arc<parking_lot::Mutex<DrawnValues>>,
+    own_sequences: Arc<OwnSequences>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
     /// Rises as each transaction ends.
@@ -177,6 +180,7 @@ impl Session {
             rolled_back_to: None,
             notices: Vec::new(),
             drawn: Arc::default(),
+            own_sequences: Arc::default(),
             has_published: false,
             transactions_ended: 0,
             savepoints_made: 0,
