@@ -64,7 +64,8 @@ impl Key {
     }
 
     fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        Handle::current().block_on(request).map_err(|error| failure(&self.url(), error))
+        // All queries share the client and its connections.
+        memory::sharing_state(|| Handle::current().block_on(request)).map_err(|error| failure(&self.url(), error))
     }
 
     fn find(&self) -> Result<Option<ObjectMeta>> {

@@ -74,6 +74,8 @@ pub struct ReadView {
     /// A later snapshot, whose commits the segments must have applied if the statement asks what has changed since its own.
     pub later: Option<Snapshot>,
     pub catalog: Catalog,
+    /// Accounts for what the transaction's own definitions add to `catalog`.
+    pub catalog_memory: Option<Arc<Reservation>>,
     /// Set if `catalog` has the rights of a later commit than its definitions.
     pub drift: Option<Arc<Drift>>,
     pub work: Arc<Work>,

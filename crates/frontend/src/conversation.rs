@@ -98,7 +98,7 @@ impl Conversation {
                 Err(error) => {
                     let error = self.session.account_for_exports(error);
                     self.session.fail();
-                    self.send_notices();
+                    self.send_notices().await?;
                     self.wire.outgoing.error("ERROR", &error);
                     self.is_skipping_to_sync = !ends_exchange;
                     self.wire.outgoing.flush().await?;
@@ -188,7 +188,7 @@ impl Conversation {
         }
         for (position, statement) in statements.iter().enumerate() {
             let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
-            self.send_notices();
+            self.send_notices().await?;
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
                 Outcome::Done(tag) => tag,
@@ -228,15 +228,21 @@ impl Conversation {
         let value_bytes = 2 * values.sum::<usize>();
         let start = self.session.begin_portal(&prepared).await?;
         let field_bytes: usize = start.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len()).sum();
-        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + field_bytes)?;
+        let mut _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + field_bytes)?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
-            let mut reader = ValueReader::new(ty, format, context)?;
-            reader.push(bytes.as_deref())?;
-            parameters.push((Value::from_array(&reader.finish(), 0), ty));
+            let value = self.session.memory().guarded(|| {
+                let mut reader = ValueReader::new(ty, format, context)?;
+                reader.push(bytes.as_deref())?;
+                Ok(Value::from_array(&reader.finish(), 0))
+            })?;
+            // A value may be far longer than its spelling.
+            let growth = value.heap_bytes().saturating_sub(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()));
+            _memory.require(_memory.size() + growth)?;
+            parameters.push((value, ty));
         }
         let formats = start
             .fields
@@ -287,7 +293,7 @@ impl Conversation {
             }
             _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
         };
-        self.send_notices();
+        self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
             Outcome::Done(tag) => tag,
@@ -307,13 +313,18 @@ impl Conversation {
         Ok(())
     }
 
-    fn send_notices(&mut self) {
-        self.session.take_notices().iter().for_each(|notice| self.wire.outgoing.notice(notice));
+    async fn send_notices(&mut self) -> Result<()> {
+        let (notices, _memory) = self.session.take_notices();
+        for notice in notices {
+            self.wire.outgoing.notice(&notice);
+            self.wire.outgoing.flush_if_full().await?;
+        }
+        Ok(())
     }
 
     async fn ready(&mut self) -> Result<()> {
         self.session.await_rollback().await;
-        self.send_notices();
+        self.send_notices().await?;
         self.session.show_idle();
         self.idle_timeout = self.session.idle_timeout();
         for (name, value) in self.session.reported_settings() {

@@ -11,7 +11,7 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request,
 use plan::{CopyFormat, CopyOptions};
 use session::{CopySource, Handle};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::sql_port::Channel;
@@ -19,6 +19,8 @@ use crate::sql_port::Channel;
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const COPY_PIECE_BYTES: usize = copy::PIECE_BYTES;
+/// The few messages of this length that a session reads ahead are of the order of the session itself.
+const UNRESERVED_BYTES: usize = 2 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
 
 pub struct Wire {
@@ -30,37 +32,45 @@ pub struct Received {
     /// The message's type, which is known even if the rest could not be read.
     pub kind: u8,
     pub request: Result<Request>,
-    _memory: Option<Reservation>,
+    _memory: Reservation,
 }
 
 /// Reads ahead in a task of its own, so that a client that goes away is noticed while its statement runs.
+/// When memory is short, a message stays in the socket until the session asks for it.
 pub struct Incoming {
     messages: mpsc::Receiver<Received>,
+    taken: u64,
+    /// How many messages the session has asked for.
+    asked: watch::Sender<u64>,
     _reader: AbortOnDropHandle<()>,
 }
 
 impl Incoming {
     pub fn start(socket: ReadHalf<Channel>, session: Arc<Handle>, account: Account) -> Self {
         let (sender, messages) = mpsc::channel(4);
+        let (asked, demand) = watch::channel(0);
         let reader = tokio::spawn(async move {
-            if read_messages(BufReader::new(socket), &sender, &account).await.is_err() {
+            if read_messages(BufReader::new(socket), &sender, demand, &account).await.is_err() {
                 session.terminate("connection to client lost");
             }
         });
-        Self { messages, _reader: AbortOnDropHandle::new(reader) }
+        Self { messages, taken: 0, asked, _reader: AbortOnDropHandle::new(reader) }
     }
 
     /// `None` when the client has gone, with or without saying so.
     pub async fn next(&mut self) -> Option<Received> {
-        self.messages.recv().await
+        self.asked.send_replace(self.taken + 1);
+        self.messages.recv().await.inspect(|_| self.taken += 1)
     }
 }
 
 async fn read_messages(
     mut socket: BufReader<ReadHalf<Channel>>,
     out: &mpsc::Sender<Received>,
+    mut demand: watch::Receiver<u64>,
     account: &Account,
 ) -> Result<()> {
+    let mut passed_on = 0;
     loop {
         let kind = socket.read_u8().await?;
         let mut left = (socket.read_u32().await? as usize).checked_sub(4).ok_or_else(connection_lost)?;
@@ -71,8 +81,13 @@ async fn read_messages(
         }
         loop {
             let length = if kind == b'd' { left.min(COPY_PIECE_BYTES) } else { left };
-            let received = read_body(&mut socket, kind, length, account).await?;
+            let mut memory = account.reservation();
+            if length <= MAX_MESSAGE_BYTES && !memory.try_resize(bytes_to_read(kind, length)) {
+                demand.wait_for(|asked| *asked > passed_on).await.map_err(|_| connection_lost())?;
+            }
+            let received = read_body(&mut socket, kind, length, memory).await?;
             out.send(received).await.map_err(|_| connection_lost())?;
+            passed_on += 1;
             left -= length;
             if left == 0 {
                 break;
@@ -81,27 +96,35 @@ async fn read_messages(
     }
 }
 
+/// What to reserve for a message that has been decoded.
+fn bytes_to_keep(kind: u8, length: usize) -> usize {
+    // Four bytes of a Bind may be a NULL parameter.
+    let parameters = if kind == b'B' { (length / 4).min(u16::MAX.into()) } else { 0 };
+    if length <= UNRESERVED_BYTES { 0 } else { length + parameters * size_of::<Option<Bytes>>() }
+}
+
+/// Decoding copies a message, which matters only for a long one.
+fn bytes_to_read(kind: u8, length: usize) -> usize {
+    bytes_to_keep(kind, length) + if length > COPY_PIECE_BYTES { length } else { 0 }
+}
+
 async fn read_body(
     socket: &mut BufReader<ReadHalf<Channel>>,
     kind: u8,
     length: usize,
-    account: &Account,
+    mut memory: Reservation,
 ) -> Result<Received> {
-    let mut memory = (length > COPY_PIECE_BYTES).then(|| account.reservation());
-    let room = match &mut memory {
-        Some(_) if length > MAX_MESSAGE_BYTES => {
-            let message =
-                format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
-            Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."))
-        }
-        // Decoding copies it.
-        Some(memory) => memory.require(2 * length),
-        None => Ok(()),
+    let room = if length > MAX_MESSAGE_BYTES {
+        let message =
+            format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."))
+    } else {
+        memory.require(bytes_to_read(kind, length))
     };
     let mut body = socket.take(length as u64);
     if let Err(error) = room {
         tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
-        return Ok(Received { kind, request: Err(error), _memory: None });
+        return Ok(Received { kind, request: Err(error), _memory: memory });
     }
     let mut frame = BytesMut::with_capacity(5 + length);
     frame.put_u8(kind);
@@ -112,7 +135,7 @@ async fn read_body(
         }
     }
     let request = decode(frame);
-    memory.iter_mut().try_for_each(|memory| memory.require(length))?;
+    memory.require(bytes_to_keep(kind, length))?;
     Ok(Received { kind, request, _memory: memory })
 }
 

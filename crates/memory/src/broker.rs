@@ -375,6 +375,13 @@ impl Reservation {
         if self.resize(bytes, Purpose::Require) { Ok(()) } else { Err(self.refusal(bytes - self.size)) }
     }
 
+    /// Tries to resize to `bytes`, for what a client cannot spill but can do without. It never takes the room that is
+    /// left for other clients' ordinary statements.
+    #[must_use]
+    pub fn try_hoard(&mut self, bytes: usize) -> bool {
+        self.resize(bytes, Purpose::Hoard)
+    }
+
     /// Whether the broker wants memory back from this query. Whoever can spill looks at every batch.
     pub fn should_yield(&self) -> bool {
         let (holding, ledger) = self.account.holder.position();

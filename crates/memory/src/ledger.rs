@@ -73,6 +73,8 @@ impl Holding {
 pub(crate) enum Purpose {
     Borrow,
     Require,
+    /// Required by a client that can do without it, and so leaves room for the others however little it holds.
+    Hoard,
     Scratch,
 }
 
@@ -119,6 +121,7 @@ impl Ledger {
                 holding.held() <= self.free().saturating_sub(holding.most_scratch).saturating_mul(APPETITE)
             }
             Purpose::Require => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
+            Purpose::Hoard => fits,
             Purpose::Scratch => fits || holding.blame() == 0,
         }
     }
@@ -132,7 +135,9 @@ impl Ledger {
                 Purpose::Borrow if holding.held() > SMALL_RESULT_BYTES => {
                     free_of(self.pool / 4).saturating_mul(APPETITE)
                 }
-                _ if holding.held() <= MODEST_CLIENT_BYTES => free_of(self.pool).saturating_mul(APPETITE),
+                _ if holding.held() <= MODEST_CLIENT_BYTES && purpose != Purpose::Hoard => {
+                    free_of(self.pool).saturating_mul(APPETITE)
+                }
                 _ => free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE),
             }
     }

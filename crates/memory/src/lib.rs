@@ -12,6 +12,7 @@
 //! | compiled patterns and the like | `caching`: [`room_to_cache`], or they are not kept |
 //! | copies of one oversize value | `step`: [`make_room`], before they are made |
 //! | messages and records, as they are decoded | nothing: `model::codec` asks the guard for room as they grow |
+//! | the values that a session computes | [`Account::guarded`] while they are made, and then a [`Reservation`] |
 //! | syntax trees and plans | `weighing`: measured as they grow |
 //!
 //! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use model::{Result, SqlError};
 
-use crate::{Reservation, heap, owners, refusable};
+use crate::{Account, Reservation, heap, owners, refusable};
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
@@ -66,6 +66,22 @@ impl Reservation {
     }
 }
 
+impl Account {
+    /// Does [`refusable`] work of a session, which fails with 53200 if the guard refuses it a block. Inside a query's
+    /// step, or inside work that is being weighed, that pays and fails instead. The caller reserves what it keeps.
+    pub fn guarded<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        if owners::payer().is_some() {
+            return refusable(work);
+        }
+        let allocations = Arc::default();
+        let outcome = catch_unwind(AssertUnwindSafe(|| owners::charging(Some(&allocations), || refusable(work))));
+        if allocations.is_cancelled() {
+            return Err(self.reservation().refusal(allocations.wanted()));
+        }
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}
+
 /// Unwinds the work that is being weighed, if there is any and it has outgrown what it may have.
 #[inline]
 pub fn checkpoint() {
@@ -112,7 +128,6 @@ mod tests {
     use model::SqlState;
 
     use super::*;
-    use crate::Account;
 
     fn list(items: usize) -> Result<Vec<Vec<u8>>> {
         Ok((0..items).inspect(|_| checkpoint()).map(|_| vec![1; 1024]).collect())

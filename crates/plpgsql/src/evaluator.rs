@@ -78,19 +78,24 @@ impl Evaluator {
         Self { facts, runtime, context, tentative }
     }
 
+    /// Computes or copies values, and fails with 53200 if the process has no room for them.
+    pub(crate) fn guarded<T>(&self, work: impl FnOnce(&Context) -> Result<T>) -> Result<T> {
+        self.runtime.memory.guarded(|| work(&self.context))
+    }
+
     /// The one row of a query, or `None` if only a session can compute it.
     pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Row>> {
-        let outcome = memory::refusable(|| {
+        let outcome = self.guarded(|context| {
             let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
                 return Ok(None);
             };
-            let Some(values) = constant_row(&query, &self.context, self.tentative.is_none())? else { return Ok(None) };
+            let Some(values) = constant_row(&query, context, self.tentative.is_none())? else { return Ok(None) };
             let declared = |column: Column| DeclaredType::of_column(column.ty, query.columns.modifier(column));
             let outputs = query.outputs.into_iter().zip(values);
             Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
         });
         let Some(held) = &self.tentative else { return outcome };
-        let notices = held.take();
+        let (notices, _memory) = held.take();
         if outcome.as_ref().is_err_and(|error: &SqlError| error.state == needs_session().state) {
             return Ok(None);
         }

@@ -46,7 +46,8 @@ pub fn with_routines(context: Context, facts: SessionFacts, runtime: Arc<Runtime
 impl Evaluator {
     /// One that leaves to its session whatever it cannot do itself.
     pub fn tentative(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Arc<Self> {
-        Routines::new(context, facts, runtime, Some(Arc::default())).evaluator()
+        let notices = Notices::new(&runtime.memory);
+        Routines::new(context, facts, runtime, Some(notices)).evaluator()
     }
 }
 

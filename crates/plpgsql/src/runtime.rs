@@ -20,26 +20,58 @@ const MOST_CACHED_PROGRAMS: usize = 256;
 /// A client gets a statement's notices when it ends, so a loop must not be able to fill the process with them.
 const MOST_NOTICES: usize = 2000;
 const LONGEST_NOTICE_BYTES: usize = 1000;
+/// What a notice takes besides its texts.
+const NOTICE_BYTES: usize = 256;
+/// A statement may always keep this much, however short of memory the process is.
+const UNRESERVED_NOTICE_BYTES: usize = 16 << 10;
 
-#[derive(Default)]
-pub struct Notices(Mutex<Vec<SqlError>>);
+/// The notices that the client has not been sent. Those for which there is no room are left out, with a warning.
+pub struct Notices {
+    memory: Account,
+    kept: Mutex<Kept>,
+}
+
+struct Kept {
+    notices: Vec<SqlError>,
+    bytes: usize,
+    is_full: bool,
+    memory: Reservation,
+}
+
+impl Kept {
+    fn new(memory: &Account) -> Self {
+        Self { notices: Vec::new(), bytes: 0, is_full: false, memory: memory.reservation() }
+    }
+}
 
 impl Notices {
+    pub fn new(memory: &Account) -> Arc<Self> {
+        Arc::new(Self { memory: memory.clone(), kept: Mutex::new(Kept::new(memory)) })
+    }
+
     pub fn push(&self, notice: &SqlError) {
         let cut = |text: &str| text[..text.floor_char_boundary(LONGEST_NOTICE_BYTES)].to_owned();
         let mut kept = SqlError::new(notice.state, cut(&notice.message));
         kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
         kept = notice.hint.iter().fold(kept, |kept, hint| kept.hint(cut(hint)));
-        let mut notices = self.0.lock();
-        match notices.len() {
-            ..MOST_NOTICES => notices.push(kept),
-            MOST_NOTICES => notices.push(SqlError::new(SqlState::WARNING, "further notices have been left out")),
-            _ => {}
+        let Kept { notices, bytes, is_full, memory } = &mut *self.kept.lock();
+        if *is_full {
+            return;
         }
+        let texts = kept.detail.iter().chain(&kept.hint);
+        *bytes += NOTICE_BYTES + kept.message.len() + texts.map(|text| text.len()).sum::<usize>();
+        *is_full = notices.len() == MOST_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
+        notices.push(if *is_full {
+            SqlError::new(SqlState::WARNING, "further notices have been left out")
+        } else {
+            kept
+        });
     }
 
-    pub fn take(&self) -> Vec<SqlError> {
-        std::mem::take(&mut self.0.lock())
+    /// Returns them with the reservation that accounts for them.
+    pub fn take(&self) -> (Vec<SqlError>, Reservation) {
+        let kept = std::mem::replace(&mut *self.kept.lock(), Kept::new(&self.memory));
+        (kept.notices, kept.memory)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
-use memory::Reservation;
+use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, Table};
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
@@ -55,10 +55,11 @@ pub(crate) struct Transaction {
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
     writer: Option<leader::Transaction>,
     statements: Arc<AtomicU32>,
+    memory: Account,
 }
 
 impl Transaction {
-    pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, started: i64) -> Self {
+    pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, memory: &Account, started: i64) -> Self {
         let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
         Self {
             leader,
@@ -77,6 +78,7 @@ impl Transaction {
             exports: Arc::default(),
             writer: None,
             statements: Arc::default(),
+            memory: memory.clone(),
         }
     }
 
@@ -202,13 +204,19 @@ impl Transaction {
         let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let catalog = committed.with(&self.work.catalog)?;
+        let apply = || committed.with(&self.work.catalog);
+        // A change of a few bytes may stand for thousands of partitions, which each view has anew.
+        let (catalog, catalog_memory) = match self.work.catalog.is_empty() {
+            true => (committed, None),
+            false => self.memory.reservation().weigh(apply).map(|(catalog, it)| (catalog, Some(Arc::new(it))))?,
+        };
         Ok(ReadView {
             leader: self.leader.clone(),
             snapshot,
             is_fresh,
             later: None,
             catalog,
+            catalog_memory,
             drift,
             work: self.work.clone(),
             txn: self.id(),
@@ -226,7 +234,7 @@ impl Transaction {
         if changes.is_empty() {
             return Ok(());
         }
-        view.catalog.with(&changes)?;
+        self.memory.guarded(|| view.catalog.with(&changes))?;
         // What the transaction has made itself, no other can change.
         let premises = view.catalog.premises(&changes).into_iter().filter(|it| view.snapshot.catalog().holds(it));
         self.premises.extend(premises.map(|premise| (self.work.catalog.len(), premise)));

@@ -16,6 +16,7 @@ mod loading;
 mod logins;
 mod many_segments;
 mod members;
+mod memory_cap;
 mod mirror_reads;
 mod operating;
 mod partitions;

@@ -5,6 +5,7 @@
 
 mod convert;
 mod pages;
+mod schema;
 mod spark;
 mod spelt;
 
@@ -83,6 +84,10 @@ impl ParquetReader {
             .with_arrow_string_type(Some(ArrowStringType::Utf8View))
             .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
         let footer = Pages::of_footer(&file, memory);
+        let options = match schema::read(&footer).map_err(|error| error.context(&place))? {
+            Some(schema) => options.with_parquet_schema(schema),
+            None => options,
+        };
         let load_footer = |options| {
             decode(&footer, || ArrowReaderMetadata::load(&footer, options)).map_err(|error| error.context(&place))
         };

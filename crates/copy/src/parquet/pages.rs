@@ -70,7 +70,7 @@ impl Pages {
         self.0.failure.lock().take().unwrap_or_else(malformed)
     }
 
-    fn read(&self, start: u64, length: usize) -> model::Result<Bytes> {
+    pub fn read(&self, start: u64, length: usize) -> model::Result<Bytes> {
         if start.saturating_add(length as u64) > self.len() {
             return Err(self.explain("A page lies beyond the end of the file."));
         }

@@ -29,7 +29,7 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
             // A compressed file has more text than bytes.
             let mut uncounted = file.version.bytes;
             let shared = shared.clone();
-            let mut splitter = waiter.run(move || FileSplitter::open(&shared.0, &file, &shared.1, &shared.2)).await?;
+            let mut splitter = waiter.read(move || FileSplitter::open(&shared.0, &file, &shared.1, &shared.2)).await?;
             while let (rest, Some(piece)) = waiter.run_on(splitter, FileSplitter::next_piece).await? {
                 let bytes = uncounted.min(Piece::unpack(&piece, 0).bytes.len() as u64);
                 uncounted -= bytes;
@@ -77,7 +77,7 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
             let bytes = file.version.bytes / file.readers.len() as u64;
             let shared = shared.clone();
             let open = move || ParquetReader::open(&shared.0, &file, turn, &shared.1, &shared.2, &shared.3);
-            let mut reader = waiter.run(open).await?;
+            let mut reader = waiter.read(open).await?;
             while let (rest, true) = waiter.run_on(reader, ParquetReader::decode).await? {
                 reader = rest;
                 let batch = reader.next_batch(&mut |row| match &mut rejects {

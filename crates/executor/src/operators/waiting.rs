@@ -13,13 +13,18 @@ impl Waiter {
         Self { memory: plan::bucket_and_key(path).map(|_| memory.clone()) }
     }
 
-    /// Lends `state` to the work, and returns it with the result.
+    /// Lends `state` to work that reads, and returns it with the result.
     pub async fn run_on<S: Send + 'static, T: Send + 'static>(
         &self,
         mut state: S,
         work: fn(&mut S) -> Result<T>,
     ) -> Result<(S, T)> {
-        self.run(move || work(&mut state).map(|result| (state, result))).await
+        self.read(move || work(&mut state).map(|result| (state, result))).await
+    }
+
+    /// Runs work that decodes a file. The file decides how much that takes, so it may be refused any block.
+    pub async fn read<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        self.run(move || memory::refusable(work)).await
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

@@ -2,6 +2,7 @@
 
 use expr::Expr;
 use futures::future::BoxFuture;
+use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::{Content, DeclaredType};
 
@@ -18,7 +19,7 @@ enum Remaining<'p> {
     While(Option<&'p Expression>),
     Numbers { variable: usize, next: i128, last: i128, step: i128 },
     Rows { targets: Vec<Name>, cursor: Cursor },
-    Elements { target: &'p Name, values: std::vec::IntoIter<Value>, ty: Type },
+    Elements { target: &'p Name, values: std::vec::IntoIter<Value>, ty: Type, _memory: Reservation },
 }
 
 fn null_value(what: &str) -> SqlError {
@@ -27,7 +28,7 @@ fn null_value(what: &str) -> SqlError {
 
 impl Interpreter<'_> {
     fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
-        on_a_deep_stack(async move {
+        on_a_deep_stack(self.memory(), async move {
             self.tick().await?;
             for step in steps {
                 match self.step(&step.statement).await {
@@ -111,6 +112,9 @@ impl Interpreter<'_> {
         for (name, text) in [("sqlstate", exception.error.state.as_str()), ("sqlerrm", &exception.error.message)] {
             self.frame.declare_scalar(name, None, (Value::Text(text.to_owned()), Type::Text))?;
         }
+        let texts = [&exception.error.detail, &exception.error.hint];
+        let bytes = exception.error.message.len() + texts.into_iter().flatten().map(|text| text.len()).sum::<usize>();
+        let _memory = self.memory().require(bytes)?;
         self.handling.push(exception);
         let outcome = self.steps(&handler.body).await;
         self.handling.pop();
@@ -158,7 +162,7 @@ impl Interpreter<'_> {
         let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
         let position = self.frame.declare(name, label, content, slot);
         if let Some(value) = value.filter(|value| !value.0.is_null() || *is_not_null) {
-            self.frame.assign(std::slice::from_ref(name), value, &evaluator.context)?;
+            evaluator.guarded(|context| self.frame.assign(std::slice::from_ref(name), value, context))?;
         }
         self.frame.slots[position].is_constant = *is_constant;
         Ok(())
@@ -249,10 +253,22 @@ impl Interpreter<'_> {
                     return Err(null_value("FOREACH expression"));
                 }
                 let (Value::Bytes(bytes), Some(element)) = (value, ty.element()) else { return Err(mismatch()) };
-                let values: Vec<_> = expr::array_elements(&bytes, ty).collect();
-                Remaining::Elements { target, values: values.into_iter(), ty: element }
+                let (values, _memory) = self.elements(&bytes, ty)?;
+                Remaining::Elements { target, values: values.into_iter(), ty: element, _memory }
             }
         })
+    }
+
+    /// An array's elements take many times what the array does.
+    pub(super) fn elements(&self, array: &[u8], ty: Type) -> Result<(Vec<Value>, Reservation)> {
+        let count = expr::array_elements(array, ty).count();
+        let memory = self.memory().require(count * size_of::<Value>() + array.len())?;
+        let values = self.memory().guarded(|| {
+            let mut values = Vec::with_capacity(count);
+            values.extend(expr::array_elements(array, ty));
+            Ok(values)
+        })?;
+        Ok((values, memory))
     }
 
     /// Sets the loop's variables for its next iteration, if there is one.
@@ -271,7 +287,7 @@ impl Interpreter<'_> {
                 let Some(row) = cursor.next().await? else { return Ok(false) };
                 self.assign_row(targets, row).await?;
             }
-            Remaining::Elements { target, values, ty } => {
+            Remaining::Elements { target, values, ty, .. } => {
                 let Some(value) = values.next() else { return Ok(false) };
                 self.assign(target, (value, *ty)).await?;
             }

@@ -1,6 +1,7 @@
 //! The rows of a statement, one at a time.
 
 use dispatch::Rows;
+use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
@@ -18,15 +19,16 @@ pub(super) struct Cursor {
 
 enum Source {
     /// What the evaluator has computed.
-    Row(Option<Vec<Value>>),
+    Row(Option<(Vec<Value>, Reservation)>),
     Rows(Box<Rows>),
 }
 
 impl Cursor {
-    pub fn of_row(row: Row) -> Self {
+    pub fn of_row(row: Row, memory: &Account) -> Result<Self> {
+        let memory = memory.require(row.iter().map(|(_, value, ..)| value.heap_bytes()).sum())?;
         let (columns, declared, values) =
             row.into_iter().map(|(name, value, ty, it)| ((name, ty), it, value)).collect();
-        Self { columns, declared, count: 1, is_of_write: false, source: Source::Row(Some(values)) }
+        Ok(Self { columns, declared, count: 1, is_of_write: false, source: Source::Row(Some((values, memory))) })
     }
 
     pub fn of_reply(reply: Reply) -> Result<Self> {
@@ -45,7 +47,7 @@ impl Cursor {
 
     pub async fn next(&mut self) -> Result<Option<Row>> {
         let values = match &mut self.source {
-            Source::Row(row) => row.take(),
+            Source::Row(row) => row.take().map(|(values, _)| values),
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
         };
         Ok(values.map(|values| self.named(values)))

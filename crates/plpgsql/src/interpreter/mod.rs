@@ -3,19 +3,20 @@
 mod control;
 mod cursor;
 mod frame;
+mod stack;
 mod statements;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use memory::Reservation;
+use memory::{Account, Reservation};
 use model::catalog::{Language, Returns};
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::{Callee, DeclaredType, Parsed, Variables};
 
 use self::cursor::Cursor;
 use self::frame::{Frame, Typed, convert, literal_of, text_of};
+use self::stack::on_a_deep_stack;
 use crate::conditions::Exception;
 use crate::evaluator::Evaluator;
 use crate::host::{Host, Reply};
@@ -53,19 +54,13 @@ pub fn too_deep() -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
 }
 
-/// Blocks and calls nest, and so do the polls of their futures.
-fn on_a_deep_stack<'a, T: 'a>(work: impl Future<Output = T> + Send + 'a) -> BoxFuture<'a, T> {
-    let mut work = Box::pin(work);
-    std::future::poll_fn(move |task| stacker::maybe_grow(1 << 20, 4 << 20, || work.as_mut().poll(task))).boxed()
-}
-
 /// Returns the rows of the result, and the reservation that accounts for them. A function that returns no set has one.
 pub fn call<'a>(
     host: &'a mut dyn Host,
     callee: &'a Callee,
     arguments: Vec<Value>,
 ) -> BoxFuture<'a, Result<(Vec<Vec<Value>>, Reservation)>> {
-    on_a_deep_stack(async move {
+    on_a_deep_stack(host.runtime().memory.clone(), async move {
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
         let variables = Arc::new(Variables { on_conflict: compiled.program.on_conflict, ..Variables::default() });
@@ -97,6 +92,10 @@ pub fn call<'a>(
 }
 
 impl Interpreter<'_> {
+    fn memory(&self) -> Account {
+        self.host.runtime().memory.clone()
+    }
+
     fn declare_parameters(&mut self, arguments: Vec<Value>) -> Result<()> {
         let routine = &self.callee.routine;
         let is_sql = routine.language == Language::Sql;
@@ -127,7 +126,8 @@ impl Interpreter<'_> {
 
     fn return_outputs(&mut self) -> Result<()> {
         let value = |position: &usize| self.frame.variables.value(*position, &[]).map(|value| literal_of(value).0);
-        self.frame.return_row(self.outputs.iter().map(value).collect::<Result<_>>()?)
+        let row = self.memory().guarded(|| self.outputs.iter().map(value).collect())?;
+        self.frame.return_row(row)
     }
 
     fn set_found(&mut self, is_found: bool) -> Result<()> {
@@ -149,7 +149,8 @@ impl Interpreter<'_> {
             return Ok(None);
         }
         let evaluator = self.evaluator().await?;
-        Ok(evaluator.row(&statement.with_variables(self.frame.variables.clone()))?.map(Cursor::of_row))
+        let row = evaluator.row(&statement.with_variables(self.frame.variables.clone()))?;
+        row.map(|row| Cursor::of_row(row, &evaluator.runtime.memory)).transpose()
     }
 
     async fn query(&mut self, statement: &Parsed, most_rows: u64) -> Result<Cursor> {
@@ -163,8 +164,11 @@ impl Interpreter<'_> {
         let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
         let text = self.text(text).await?.ok_or_else(null)?;
         let mut parameters = Vec::new();
+        let mut memory = self.memory().require(text.len())?;
         for parameter in using {
-            parameters.push(self.value(parameter).await?);
+            let parameter = self.value(parameter).await?;
+            memory.require(memory.size() + parameter.0.heap_bytes())?;
+            parameters.push(parameter);
         }
         self.host.run_text(&text, &parameters, most_rows).await
     }
@@ -190,7 +194,8 @@ impl Interpreter<'_> {
 
     async fn value_as(&mut self, expression: &Expression, ty: Type) -> Result<Value> {
         let value = self.value(expression).await?;
-        convert(value, DeclaredType::plain(ty), &self.evaluator().await?.context)
+        let evaluator = self.evaluator().await?;
+        evaluator.guarded(|context| convert(value, DeclaredType::plain(ty), context))
     }
 
     async fn is_true(&mut self, condition: &Expression) -> Result<bool> {
@@ -199,16 +204,16 @@ impl Interpreter<'_> {
 
     async fn text(&mut self, expression: &Expression) -> Result<Option<String>> {
         let value = self.value(expression).await?;
-        text_of(&value, &self.evaluator().await?.context)
+        self.evaluator().await?.guarded(|context| text_of(&value, context))
     }
 
     async fn assign(&mut self, target: &[String], value: Typed) -> Result<()> {
         let evaluator = self.evaluator().await?;
-        self.frame.assign(target, value, &evaluator.context)
+        evaluator.guarded(|context| self.frame.assign(target, value, context))
     }
 
     async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
         let evaluator = self.evaluator().await?;
-        self.frame.assign_row(targets, row, &evaluator.context)
+        evaluator.guarded(|context| self.frame.assign_row(targets, row, context))
     }
 }

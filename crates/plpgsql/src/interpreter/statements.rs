@@ -124,26 +124,35 @@ impl Interpreter<'_> {
     async fn assign_element(&mut self, target: &Name, index: &Expression, value: &Expression) -> Result<()> {
         let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
         let index = self.value_as(index, Type::Int4).await?.as_int().ok_or_else(null)?;
-        let (array, ty) = self.frame.value(target)?;
+        let (array, ty) = self.memory().guarded(|| self.frame.value(target))?;
         let element = ty.element().ok_or_else(|| SqlError::unsupported(format!("assigning to a subscript of {ty}")))?;
         let value = self.value_as(value, element).await?;
-        let mut elements: Vec<_> =
-            if let Value::Bytes(bytes) = &array { expr::array_elements(bytes, ty).collect() } else { Vec::new() };
+        let (mut elements, mut memory) = match &array {
+            Value::Bytes(bytes) => self.elements(bytes, ty)?,
+            _ => (Vec::new(), self.memory().reservation()),
+        };
         // Any other subscript would move the array's lower bound.
         if index < 1 || elements.is_empty() && index > 1 {
             return Err(SqlError::unsupported("an array whose first subscript is not 1"));
         }
-        let _memory = self.host.runtime().memory.require(index as usize * size_of::<Value>())?;
-        elements.resize(elements.len().max(index as usize), Value::Null);
-        elements[index as usize - 1] = value;
-        self.assign(target, (expr::array_value(ty, &elements), ty)).await
+        let added = (index as usize).saturating_sub(elements.len());
+        memory.require(memory.size() + added * size_of::<Value>())?;
+        let array = self.memory().guarded(move || {
+            elements.reserve_exact(added);
+            elements.resize(elements.len() + added, Value::Null);
+            elements[index as usize - 1] = value;
+            Ok(expr::array_value(ty, &elements))
+        })?;
+        drop(memory);
+        self.assign(target, (array, ty)).await
     }
 
     async fn returned_row(&mut self, Returned { value, name }: &Returned) -> Result<Row> {
         let row = match name.as_ref().and_then(|name| self.frame.record(name)) {
             Some(record) => {
                 let fields = self.frame.variables.fields(record)?.iter().map(|(_, field)| literal_of(field));
-                fields.map(|(value, ty)| (String::new(), value, ty, DeclaredType::plain(ty))).collect()
+                let fields = fields.map(|(value, ty)| (String::new(), value, ty, DeclaredType::plain(ty)));
+                self.memory().guarded(|| Ok(fields.collect()))?
             }
             None => match (self.value(value).await?, self.callee.routine.returns) {
                 ((Value::Null, _), _) => self
@@ -184,7 +193,8 @@ impl Interpreter<'_> {
         let converted = |((_, value, from, _), (_, to)): ((String, Value, Type, _), &(String, Type))| {
             convert((value, from), DeclaredType::plain(*to), &evaluator.context)
         };
-        self.frame.return_row(row.into_iter().zip(&self.callee.columns).map(converted).collect::<Result<_>>()?)
+        let row = self.memory().guarded(|| row.into_iter().zip(&self.callee.columns).map(converted).collect())?;
+        self.frame.return_row(row)
     }
 
     async fn run_into(&mut self, source: &Source, Into { targets, is_strict }: &Into) -> Result<()> {
@@ -272,16 +282,21 @@ impl Interpreter<'_> {
 
     async fn report(&mut self, Raise { level, condition, message, options }: &Raise) -> Result<SqlError> {
         let mut texts = Vec::new();
+        let mut memory = self.memory().reservation();
         for part in message {
-            texts.push(self.text(part).await?.unwrap_or_else(|| "<NULL>".to_owned()));
+            let text = self.text(part).await?.unwrap_or_else(|| "<NULL>".to_owned());
+            memory.require(memory.size() + text.len())?;
+            texts.push(text);
         }
-        let mut message = texts.split_first().map(|(format, values)| filled_in(format, values));
+        let fill = move || Ok(texts.split_first().map(|(format, values)| filled_in(format, values)));
+        let mut message = self.memory().guarded(fill)?;
         let mut condition = condition.clone();
         let mut detail = None;
         let mut hint = None;
         for (option, value) in options {
             let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
             let text = self.text(value).await?.ok_or_else(null)?;
+            memory.require(memory.size() + text.len())?;
             let was_given = match option.as_str() {
                 "errcode" => {
                     condition.replace((SqlState::parse(&text).map_or_else(|| state_named(&text), Ok)?, text)).is_some()

@@ -287,7 +287,8 @@ impl Session {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
             let leader = self.leader.clone();
-            self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
+            self.transaction =
+                Some(Transaction::begin(leader, &self.settings, &self.memory, self.context.transaction_start));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);
         }
         if self.open_transaction().has_failed

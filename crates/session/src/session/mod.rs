@@ -263,8 +263,10 @@ impl Session {
         self.handle.arm(self.settings.timeout("statement_timeout")).run(wait)
     }
 
-    pub fn take_notices(&mut self) -> Vec<SqlError> {
-        [self.routines.notices.take(), std::mem::take(&mut self.notices)].concat()
+    pub fn take_notices(&mut self) -> (Vec<SqlError>, memory::Reservation) {
+        let (mut notices, memory) = self.routines.notices.take();
+        notices.append(&mut self.notices);
+        (notices, memory)
     }
 
     /// The settings whose changes are reported to the client.

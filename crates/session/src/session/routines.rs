@@ -62,7 +62,7 @@ impl Scope {
 
 impl Routines {
     pub fn new(memory: &Account, guard: Guard) -> Self {
-        let notices = Arc::<Notices>::default();
+        let notices = Notices::new(memory);
         Self { runtime: Runtime::new(memory.clone(), notices.clone(), guard), notices, scope: Scope::default() }
     }
 
@@ -259,7 +259,7 @@ impl Session {
 
     async fn arguments(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let context = self.context_at(view);
-        if let Some(values) = memory::refusable(|| plpgsql::constant_row(&query, &context, true))? {
+        if let Some(values) = self.memory.guarded(|| plpgsql::constant_row(&query, &context, true))? {
             return Ok(values);
         }
         self.only_row(query, view).await
