@@ -98,7 +98,7 @@ impl Conversation {
                 Err(error) => {
                     let error = self.session.account_for_exports(error);
                     self.session.fail();
-                    self.send_notices();
+                    self.send_notices().await?;
                     self.wire.outgoing.error("ERROR", &error);
                     self.is_skipping_to_sync = !ends_exchange;
                     self.wire.outgoing.flush().await?;
@@ -188,7 +188,7 @@ impl Conversation {
         }
         for (position, statement) in statements.iter().enumerate() {
             let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
-            self.send_notices();
+            self.send_notices().await?;
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
                 Outcome::Done(tag) => tag,
@@ -227,15 +227,21 @@ impl Conversation {
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let value_bytes = 2 * values.sum::<usize>();
         let start = self.session.begin_portal(&prepared).await?;
-        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
+        let mut _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
-            let mut reader = ValueReader::new(ty, format, context)?;
-            reader.push(bytes.as_deref())?;
-            parameters.push((Value::from_array(&reader.finish(), 0), ty));
+            let value = self.session.memory().guarded(|| {
+                let mut reader = ValueReader::new(ty, format, context)?;
+                reader.push(bytes.as_deref())?;
+                Ok(Value::from_array(&reader.finish(), 0))
+            })?;
+            // A value may be far longer than its spelling.
+            let growth = value.heap_bytes().saturating_sub(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()));
+            _memory.require(_memory.size() + growth)?;
+            parameters.push((value, ty));
         }
         let formats = start
             .fields
@@ -286,7 +292,7 @@ impl Conversation {
             }
             _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
         };
-        self.send_notices();
+        self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
             Outcome::Done(tag) => tag,
@@ -306,13 +312,18 @@ impl Conversation {
         Ok(())
     }
 
-    fn send_notices(&mut self) {
-        self.session.take_notices().iter().for_each(|notice| self.wire.outgoing.notice(notice));
+    async fn send_notices(&mut self) -> Result<()> {
+        let (notices, _memory) = self.session.take_notices();
+        for notice in notices {
+            self.wire.outgoing.notice(&notice);
+            self.wire.outgoing.flush_if_full().await?;
+        }
+        Ok(())
     }
 
     async fn ready(&mut self) -> Result<()> {
         self.session.await_rollback().await;
-        self.send_notices();
+        self.send_notices().await?;
         self.session.show_idle();
         self.idle_timeout = self.session.idle_timeout();
         for (name, value) in self.session.reported_settings() {
