@@ -138,8 +138,19 @@ impl Served {
     }
 
     /// The binder has checked the right, since through a view it is that of the view's owner.
+    ///
+    /// A counter that has been dropped or replaced since the snapshot is read as the snapshot has it: at the end of its
+    /// reserve, and so beyond every value in the snapshot's rows. A dump relies on that.
     async fn position(&self, id: ObjectId) -> Result<Position> {
-        Ok(self.count(self.sequence(id, None)?, CounterOperation::Read).await?.1)
+        let sequence = self.sequence(id, None)?;
+        let counted = self.count(sequence, CounterOperation::Read).await;
+        if let SequenceRef::Committed(_) = self.user.own.name_of(id) {
+            let latest = self.view.leader.snapshot().await?;
+            if latest.catalog().sequence(id).is_none_or(|now| now.counter() != sequence.counter()) {
+                return Ok(self.view.catalog.position(sequence));
+            }
+        }
+        Ok(counted?.1)
     }
 
     fn remember(&self, id: ObjectId, value: i64) {
