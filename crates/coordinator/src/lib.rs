@@ -33,6 +33,7 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
+mod later_fields;
 mod layout;
 mod leader;
 mod leadership;

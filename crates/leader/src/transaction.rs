@@ -151,6 +151,7 @@ impl Transaction {
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
+        self.leader.log.check_all_would_keep(&changes.catalog).await?;
         let changed_rows = std::mem::take(&mut self.changed_rows).into_iter().collect();
         let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
         // If the request never reached the transaction, this ends it.

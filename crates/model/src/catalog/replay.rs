@@ -25,6 +25,16 @@ impl Catalog {
     }
 }
 
+impl CatalogChange {
+    /// Whether it stores something that the first build of format version 2 would skip.
+    pub fn has_later_fields(&self) -> bool {
+        match self {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => *new != new.without_later_fields(),
+            _ => false,
+        }
+    }
+}
+
 impl Relation {
     /// The routines that every build knows it to call. A partition's own defaults are left to the session's premises.
     pub(super) fn routines_known_to_all(&self) -> impl Iterator<Item = ObjectId> {
