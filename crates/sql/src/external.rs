@@ -114,7 +114,7 @@ impl Binder<'_> {
         };
         let values = columns.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
         let load = CopyIn {
-            table_name: table.name.name.clone(),
+            table_name: table.log_label().to_owned(),
             columns,
             not_null: Vec::new(),
             second_digits: table.columns.iter().map(|column| column.second_digits).collect(),
@@ -163,7 +163,7 @@ impl Binder<'_> {
         let relation = source.fields.iter().find(|field| field.name == "relname");
         let relation =
             relation.ok_or_else(|| SqlError::unsupported("reading a table of other columns as an error log"))?;
-        let name = Expr::Literal(Value::Text(table.name.name.clone()), Type::Text);
+        let name = Expr::Literal(Value::Text(table.log_label().to_owned()), Type::Text);
         let plan = plan.filter(expr::compare(expr::CompareOp::Eq, relation.column.into(), name)?);
         Ok((plan, Source { name: vec!["gp_read_error_log".to_owned()], ..source }))
     }

@@ -142,3 +142,37 @@ async fn a_log_is_a_plain_table_that_the_transaction_may_write() {
     session.run("BEGIN READ ONLY").await;
     assert!(session.error(&load("log")).await.starts_with("25006"));
 }
+
+#[tokio::test]
+async fn tables_that_share_a_log_keep_their_own_rows_through_renames() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    session.run("CREATE SCHEMA east; CREATE SCHEMA west; CREATE SCHEMA north; CREATE ROLE ann").await;
+    for (table, file) in [("east.feed", "e"), ("west.feed", "w"), ("north.other", "n")] {
+        write(&folder, file, format!("1\n{file}\n"));
+        let rejects = "LOG ERRORS INTO rejects SEGMENT REJECT LIMIT 10";
+        session.run(&format!("CREATE EXTERNAL TABLE {table} (a int) LOCATION ('{file}') FORMAT 'csv' {rejects}")).await;
+        session.run(&format!("TABLE {table}")).await;
+    }
+    let check = async |tables: [&str; 3]| {
+        for (table, line) in tables.into_iter().zip(["e", "w", "n"]) {
+            assert_eq!(session.rows(&format!("SELECT rawdata FROM gp_read_error_log('{table}')")).await, [line]);
+        }
+    };
+    session.run("ALTER TABLE north.other RENAME TO feed").await;
+    check(["east.feed", "west.feed", "north.feed"]).await;
+    session.run("ALTER TABLE west.feed RENAME TO other; ALTER TABLE east.feed RENAME TO old").await;
+    check(["east.old", "west.other", "north.feed"]).await;
+    session.run("ALTER SCHEMA east OWNER TO ann; ALTER TABLE east.old OWNER TO ann").await;
+    session.run("SET ROLE ann; ALTER TABLE east.old RENAME TO older; RESET ROLE").await;
+    check(["east.older", "west.other", "north.feed"]).await;
+}
+
+#[tokio::test]
+async fn a_log_does_not_follow_a_stranger_that_has_taken_its_tables_name() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "x", "1\nbad\n");
+    session.run("CREATE ROLE ann; CREATE SCHEMA ann AUTHORIZATION ann; CREATE TABLE ann.bill (a int)").await;
+    session.run("COPY ann.bill FROM 'x' LOG ERRORS SEGMENT REJECT LIMIT 10; DROP TABLE ann.bill").await;
+    session.run("SET ROLE ann; CREATE TABLE ann.bill (a int); ALTER TABLE ann.bill RENAME TO mine; RESET ROLE").await;
+    assert_eq!(session.rows("SELECT relname FROM ann.bill_errors").await, ["bill"]);
+}

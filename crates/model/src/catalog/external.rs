@@ -21,9 +21,22 @@ pub struct ExternalRejects {
     pub log: Option<ObjectId>,
     /// Whether the log is dropped with the table.
     pub owns_log: bool,
+    /// The `relname` of its rows in the log, if that cannot be the table's name.
+    pub label: Option<String>,
+}
+
+impl super::Table {
+    /// The `relname` of its rejected rows. No two external tables that share a log have the same.
+    pub fn log_label(&self) -> &str {
+        self.external.as_ref().and_then(External::label).unwrap_or(&self.name.name)
+    }
 }
 
 impl External {
+    pub fn label(&self) -> Option<&str> {
+        self.rejects.as_ref()?.label.as_deref()
+    }
+
     pub fn option(&self, name: &str) -> Option<&str> {
         self.options.iter().find(|(known, _)| known == name)?.1.first().map(String::as_str)
     }

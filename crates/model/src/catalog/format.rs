@@ -88,6 +88,7 @@ crate::formats! {
         #[since(V2)] 12 => has_default_distribution: bool,
         #[since(V2)] 13 => external: Option<External>,
         #[since(V2)] 14 => materialized: Option<Materialized>,
+        #[since(V2)] 15 => log_of: Option<ObjectId>,
     }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
@@ -99,7 +100,7 @@ crate::formats! {
         3 => rejects: Option<ExternalRejects>,
     }
 
-    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool }
+    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool, #[since(V2)] 4 => label: Option<String> }
 
     struct Index {
         0 => id: ObjectId,

@@ -80,6 +80,8 @@ pub struct Table {
     pub has_default_distribution: bool,
     /// Set if it is a materialized view, whose rows only REFRESH writes.
     pub materialized: Option<Materialized>,
+    /// Set if a load created it to log that table's rejected rows. It then follows the table, whoever renames that.
+    pub log_of: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

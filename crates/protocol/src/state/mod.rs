@@ -508,6 +508,7 @@ mod tests {
             is_unlogged: false,
             indexes: Vec::new(),
             materialized: None,
+            log_of: None,
             external: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),

@@ -3,7 +3,7 @@
 //! A log is found by its table's name, and names that table in each row. So the statement that changes the name changes
 //! the log too, in the same transaction and with ordinary SQL.
 
-use model::catalog::{Catalog, CatalogChange, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{Catalog, CatalogChange, External, Privileges, QualifiedName, Relation, Table};
 use model::{ObjectId, Result};
 use plan::RejectLog;
 
@@ -12,21 +12,30 @@ use super::file_log::{literal, quoted};
 use crate::copy_in::CopySource;
 
 pub(super) struct Renamed {
+    table: ObjectId,
     old: QualifiedName,
     new: QualifiedName,
     /// An external table's log, which may have any name.
     log: Option<ObjectId>,
+    owns_log: bool,
 }
 
 pub(super) fn renamed_tables(changes: &[CatalogChange]) -> Vec<Renamed> {
     let renamed = |change: &CatalogChange| {
         let CatalogChange::Replace { old, new } = change else { return None };
-        let log = match new {
-            Relation::Table(table) => table.external.as_ref().and_then(|external| external.log()),
+        let external = match new {
+            Relation::Table(table) => table.external.as_ref(),
             Relation::Partition(_) => None,
             _ => return None,
         };
-        (old.name() != new.name()).then(|| Renamed { old: old.name().clone(), new: new.name().clone(), log })
+        // A label does not change with its table's name.
+        (old.name() != new.name() && external.and_then(External::label).is_none()).then(|| Renamed {
+            table: new.id(),
+            old: old.name().clone(),
+            new: new.name().clone(),
+            log: external.and_then(External::log),
+            owns_log: external.and_then(External::own_log).is_some(),
+        })
     };
     changes.iter().filter_map(renamed).collect()
 }
@@ -59,9 +68,9 @@ impl Session {
                 None => catalog.find(&usual_log_name(&renamed.old)),
             };
             // Whoever may add rows under any name may also change a name. The rest is done by the right of the owner.
-            let may_insert =
-                |log: &&Table| catalog.privileges(self.current_role(), log.id).contains(Privileges::INSERT);
-            let Some(log) = log.and_then(as_log).filter(may_insert) else { continue };
+            let may_insert = |log: &Table| catalog.privileges(self.current_role(), log.id).contains(Privileges::INSERT);
+            let follows = |log: &&Table| renamed.owns_log || log.log_of == Some(renamed.table) || may_insert(log);
+            let Some(log) = log.and_then(as_log).filter(follows) else { continue };
             let Some(owner) = catalog.access(log.id).and_then(|it| catalog.roles().get(it.owner)) else { continue };
             let statements = renamed.statements(log, &catalog);
             let overridden = self.settings_to_change().override_with(&[], Some(owner));

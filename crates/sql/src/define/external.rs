@@ -79,6 +79,7 @@ impl Binder<'_> {
         let is_new = self.changes.len() > changes;
         let (RejectLimit::Rows(limit) | RejectLimit::Percent(limit)) = clause.limit;
         Ok(ExternalRejects {
+            label: log.as_ref().and_then(|log| self.distinct_label(table, log.id)),
             limit,
             is_percent: matches!(clause.limit, RejectLimit::Percent(_)),
             log: log.map(|log: Arc<Table>| log.id),

@@ -76,6 +76,7 @@ impl Binder<'_> {
         if old.as_table().is_some() && self.catalog.partition(old.id()).is_some() {
             return Err(SqlError::unsupported("altering a partition by itself").hint("Alter its table."));
         }
+        let new = self.keeping_label(&old, new);
         self.change(CatalogChange::Replace { old, new })
     }
 

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, Privileges, QualifiedName, Table};
-use model::{LockMode, Result, SqlError, SqlState};
+use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table};
+use model::version::{self, FormatVersion};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 use plan::RejectLog;
 
 use super::table::plain_column;
@@ -48,10 +49,45 @@ impl Binder<'_> {
             let columns =
                 RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
             let name = self.place(name, false)?;
-            let log = Table { segments: self.environment.segments(), ..self.table_from_elements(name, &columns)? };
+            let segments = self.environment.segments();
+            let log_of = (named.is_none() && version::allows(FormatVersion::V2)).then_some(loaded.id);
+            let log = Table { segments, log_of, ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
         self.as_reject_log(&log).map(|_| log)
+    }
+
+    /// Whether another external table has this label in the log.
+    fn is_label_taken(&self, label: &str, table: &Table, log: ObjectId) -> bool {
+        let shares_log = |other: &Table| other.external.as_ref().and_then(External::log) == Some(log);
+        self.catalog.tables().any(|other| other.id != table.id && shares_log(other) && other.log_label() == label)
+    }
+
+    /// A label for a new external table, if its name is taken in its log.
+    pub(super) fn distinct_label(&self, table: &Table, log: ObjectId) -> Option<String> {
+        if !self.is_label_taken(&table.name.name, table, log) {
+            return None;
+        }
+        let qualified = format!("{}.{}", table.name.schema, table.name.name);
+        let numbered = (2..).map(|number| format!("{qualified} {number}"));
+        std::iter::once(qualified.clone()).chain(numbered).find(|label| !self.is_label_taken(label, table, log))
+    }
+
+    /// An external table that is renamed keeps its old name as its label, if its rows cannot be given the new one.
+    pub(super) fn keeping_label(&self, old: &Relation, new: Relation) -> Relation {
+        let Relation::Table(table) = &new else { return new };
+        let Some(external) = table.external.as_ref().filter(|it| it.label().is_none()) else { return new };
+        let Some(log) = external.log().filter(|_| old.name().name != table.name.name) else { return new };
+        let may_relabel =
+            external.own_log().is_some() || self.catalog.privileges(self.user(), log).contains(Privileges::INSERT);
+        if may_relabel && !self.is_label_taken(&table.name.name, table, log) {
+            return new;
+        }
+        let mut table = Table::clone(table);
+        if let Some(rejects) = table.external.as_mut().and_then(|external| external.rejects.as_mut()) {
+            rejects.label = Some(old.name().name.clone());
+        }
+        Relation::Table(Arc::new(table))
     }
 
     pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {

@@ -181,6 +181,7 @@ impl Binder<'_> {
             is_unlogged: false,
             indexes: Vec::new(),
             materialized: None,
+            log_of: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),
             has_default_distribution: false,
