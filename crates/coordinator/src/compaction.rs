@@ -48,6 +48,23 @@ enum Effort {
     },
 }
 
+/// The session that asked for a compaction. The default is the background.
+#[derive(Clone, Copy, Default)]
+pub struct Caller {
+    /// Holds its advisory locks, if it has any.
+    pub session: Option<TxnId>,
+    /// Its `lock_timeout`.
+    pub patience: Option<Duration>,
+}
+
+impl Caller {
+    async fn wait<T>(self, lock: impl Future<Output = Result<T>>) -> Result<T> {
+        let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+        let granted = tokio::task::unconstrained(lock);
+        tokio::time::timeout(self.patience.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
+    }
+}
+
 /// What one step of compaction did.
 #[derive(Default)]
 struct Step {
@@ -59,20 +76,20 @@ struct Step {
 
 impl Leader {
     /// Puts the rows that the table has now completely in its declared order. Readers and loads go on meanwhile.
-    /// `session` holds the caller's advisory locks, if it has any.
-    pub async fn cluster(self: &Arc<Self>, table: &Table, session: Option<TxnId>) -> Result<()> {
+    pub async fn cluster(self: &Arc<Self>, table: &Table, caller: Caller) -> Result<()> {
         // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
         let turn = self.begin();
-        self.while_leading(self.compactions.acquire(turn.id(), self.root_of(table.id), LockMode::Exclusive)).await?;
+        let granted = self.compactions.acquire(turn.id(), self.root_of(table.id), LockMode::Exclusive);
+        caller.wait(self.while_leading(granted)).await?;
         let sort_before = self.begin().id();
         for storage in table.storages() {
             let mut segments = segments_of(table);
             let mut locks_first = false;
             while !segments.is_empty() {
                 let effort = Effort::Cluster { sort_before, locks_first };
-                let step = match self.compact_once(table.id, storage, &segments, effort, session).await {
+                let step = match self.compact_once(table.id, storage, &segments, effort, caller).await {
                     // It has let go of its locks. Only the caller's own could close the same cycle again.
-                    Err(error) if error.state == SqlState::DEADLOCK_DETECTED && session.is_none() => continue,
+                    Err(error) if error.state == SqlState::DEADLOCK_DETECTED && caller.session.is_none() => continue,
                     step => step?,
                 };
                 segments = step.rewritten;
@@ -83,14 +100,18 @@ impl Leader {
     }
 
     /// Merges this table's small and mostly deleted files now, rather than when the background job gets to it.
-    pub async fn compact(self: &Arc<Self>, table: &Table, session: Option<TxnId>) -> Result<()> {
+    pub async fn compact(self: &Arc<Self>, table: &Table, caller: Caller) -> Result<()> {
         for storage in table.storages() {
             let mut segments = segments_of(table);
             for _ in 0..MOST_ROUNDS {
                 if !segments.is_empty() {
-                    segments = match self.compact_once(table.id, storage, &segments, Effort::Vacuum, session).await {
+                    segments = match self.compact_once(table.id, storage, &segments, Effort::Vacuum, caller).await {
                         // PostgreSQL's VACUUM too leaves what an open transaction is using.
-                        Err(error) if error.state == SqlState::DEADLOCK_DETECTED => break,
+                        Err(error)
+                            if [SqlState::DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE].contains(&error.state) =>
+                        {
+                            break;
+                        }
                         step => step?.rewritten,
                     };
                 }
@@ -167,7 +188,11 @@ impl Leader {
         let segments = segments_of(table);
         for storage in table.storages() {
             if !done.contains(&storage)
-                && self.compact_once(table.id, storage, &segments, Effort::Background, None).await?.rewritten.is_empty()
+                && self
+                    .compact_once(table.id, storage, &segments, Effort::Background, Caller::default())
+                    .await?
+                    .rewritten
+                    .is_empty()
             {
                 done.insert(storage);
             }
@@ -180,7 +205,9 @@ impl Leader {
         due.shuffle(&mut rand::rng());
         let began = Instant::now();
         for (storage, segments) in due.into_iter().take_while(|_| began.elapsed() < LONGEST_TURN) {
-            if let Err(error) = self.compact_once(table.id, storage, &segments, Effort::Background, None).await {
+            if let Err(error) =
+                self.compact_once(table.id, storage, &segments, Effort::Background, Caller::default()).await
+            {
                 tracing::info!("gave up a compaction of {}: {error}", table.name.name);
             }
         }
@@ -219,18 +246,21 @@ impl Leader {
         storage: StorageId,
         segments: &BTreeSet<SegmentId>,
         effort: Effort,
-        session: Option<TxnId>,
+        caller: Caller,
     ) -> Result<Step> {
         let table = self.root_of(table);
         let mut transaction = self.begin();
         self.locks.give_way(transaction.id());
-        session.inspect(|session| transaction.pair_with(*session));
+        caller.session.inspect(|session| transaction.pair_with(*session));
         transaction.wait_out_drain().await;
         match effort {
-            Effort::Cluster { locks_first: true, .. } => drop(self.lock_storage(&transaction, table, storage).await?),
+            Effort::Cluster { locks_first: true, .. } => {
+                caller.wait(self.lock_storage(&transaction, table, storage)).await?;
+            }
             Effort::Cluster { locks_first: false, .. } => {}
             Effort::Background | Effort::Vacuum => {
-                self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+                let granted = self.compactions.acquire(transaction.id(), table, LockMode::Exclusive);
+                caller.wait(self.while_leading(granted)).await?;
             }
         }
         let modified_tables = self.modified_tables.subscribe();
@@ -251,7 +281,8 @@ impl Leader {
             return Ok(Step::default());
         }
         let patience = if effort == Effort::Background { LOCK_PATIENCE } else { Duration::MAX };
-        let locked = tokio::time::timeout(patience, self.lock_storage(&transaction, table.id, storage)).await;
+        let locked =
+            tokio::time::timeout(patience, caller.wait(self.lock_storage(&transaction, table.id, storage))).await;
         if !locked.map_err(|_| SqlError::interrupted("the table is being updated"))?? {
             return Ok(Step::default());
         }

@@ -51,6 +51,7 @@ pub use clients::ClientLease;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
 };
+pub use compaction::Caller;
 pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
 pub use layout::GetLayout;

@@ -177,13 +177,13 @@ impl LeaderHandle {
         Ok(self.ask(|link| GetStatus { link: link.id, term, count }).await?.0)
     }
 
-    /// `session` holds the caller's advisory locks, if it has any.
-    pub async fn compact(&self, table: &Arc<Table>, session: Option<TxnId>) -> Result<()> {
-        self.ask(|link| Compact { link: link.id, table: table.clone(), session }).await.map(drop)
+    /// `session` holds the caller's advisory locks, if it has any. `patience` is its `lock_timeout`.
+    pub async fn compact(&self, table: &Arc<Table>, session: Option<TxnId>, patience: Option<Duration>) -> Result<()> {
+        self.ask(|link| Compact { link: link.id, table: table.clone(), session, patience }).await.map(drop)
     }
 
-    pub async fn cluster(&self, table: &Arc<Table>, session: Option<TxnId>) -> Result<()> {
-        self.ask(|link| Cluster { link: link.id, table: table.clone(), session }).await.map(drop)
+    pub async fn cluster(&self, table: &Arc<Table>, session: Option<TxnId>, patience: Option<Duration>) -> Result<()> {
+        self.ask(|link| Cluster { link: link.id, table: table.clone(), session, patience }).await.map(drop)
     }
 
     /// Returns the values that were drawn, if any, and the sequence's position afterwards.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Demand;
-use coordinator::{Attestation, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
+use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -282,12 +282,12 @@ requests! {
         server.counters.run(sequence, operation, txn).await
     }
 
-    "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId> } -> () = |server, _| {
-        server.leader.compact(&table, session).await
+    "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
+        server.leader.compact(&table, Caller { session, patience }).await
     }
 
-    "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId> } -> () = |server, _| {
-        server.leader.cluster(&table, session).await
+    "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
+        server.leader.cluster(&table, Caller { session, patience }).await
     }
 
     /// As with [`Commit`], only the inner result is the outcome.

@@ -390,3 +390,16 @@ async fn a_drain_waits_for_a_standbys_transaction_and_ends_only_the_drained_host
         cluster.ledgerline(&["undrain", &host]).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn lock_timeout_ends_a_cluster_that_waits_for_an_update() {
+    let (cluster, job, _folder) = crate::loading::cluster_with_folder(3, 1).await;
+    let writer = cluster.connect().await;
+    job.run("CREATE TABLE unsorted AS SELECT g AS id, 0 AS v FROM generate_series(1, 100) g").await;
+    job.run("CREATE INDEX by_id ON unsorted (id); CLUSTER unsorted USING by_id").await;
+    // The open UPDATE keeps the background from doing the work first.
+    writer.run("BEGIN; UPDATE unsorted SET v = 1 WHERE id = 1").await;
+    job.run("INSERT INTO unsorted SELECT 101 - g, 0 FROM generate_series(1, 100) g").await;
+    job.run("SET lock_timeout = '100ms'").await;
+    assert!(job.error("CLUSTER").await.starts_with("55P03"));
+}

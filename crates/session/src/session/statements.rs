@@ -179,7 +179,7 @@ impl Session {
             Statement::Vacuum(tables) => {
                 self.refuse_in_block("VACUUM")?;
                 for table in tables {
-                    view.leader.compact(&table, self.advisory.holder()).await?;
+                    view.leader.compact(&table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
                 }
                 done("VACUUM")
             }
@@ -203,7 +203,7 @@ impl Session {
             drop(view);
             self.commit().await?;
             for table in tables {
-                leader.cluster(table, self.advisory.holder()).await?;
+                leader.cluster(table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
             }
         }
         done("CLUSTER")
