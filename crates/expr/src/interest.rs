@@ -5,7 +5,8 @@
 //!
 //! Invariant: once a query's [`Interest`] has been dropped, its expressions start no further function.
 
-use std::sync::{Arc, Weak};
+use std::fmt;
+use std::sync::Arc;
 
 use model::{Result, SqlError};
 
@@ -14,21 +15,32 @@ use model::{Result, SqlError};
 pub struct Interest(Arc<()>);
 
 /// Its expressions' view of that. The default is never abandoned.
-#[derive(Clone, Debug, Default)]
-pub struct Wanted(Option<Weak<()>>);
+#[derive(Clone, Default)]
+pub struct Wanted(Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>);
+
+impl fmt::Debug for Wanted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Wanted")
+    }
+}
 
 impl Interest {
     pub fn wanted(&self) -> Wanted {
-        Wanted(Some(Arc::downgrade(&self.0)))
+        let interest = Arc::downgrade(&self.0);
+        // The error is of the kind that never hides the real reason for a query's end.
+        Wanted::until_fails(move || match interest.strong_count() {
+            0 => Err(SqlError::interrupted("the query was abandoned")),
+            _ => Ok(()),
+        })
     }
 }
 
 impl Wanted {
-    /// The error is of the kind that never hides the real reason for a query's end.
+    pub fn until_fails(check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(check)))
+    }
+
     pub fn check(&self) -> Result<()> {
-        match &self.0 {
-            Some(interest) if interest.strong_count() == 0 => Err(SqlError::interrupted("the query was abandoned")),
-            _ => Ok(()),
-        }
+        self.0.as_ref().map_or(Ok(()), |check| check())
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A tree takes a hundred times its text, so a few long statements at once could fill the process. They take turns
 //! instead: this is the coordinator's own admission. Ordinary statements never queue.
+//!
+//! A turn lasts as long as the tree, which is until the statement ends. So those of modest length also have a queue of
+//! their own, which no longer statement can fill.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,36 +31,48 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Script {
     pub statements: Vec<Parsed>,
     pub(crate) memory: Arc<Reservation>,
-    _turn: Option<OwnedSemaphorePermit>,
+    pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 pub(crate) struct ParseQueue {
     permits: Arc<Semaphore>,
     units: usize,
+    modest_permits: Arc<Semaphore>,
+    /// The most that a modest statement takes.
+    modest_units: usize,
 }
 
 impl ParseQueue {
     pub(crate) fn new(cap_bytes: usize) -> Self {
         let units = cap_bytes / 4 / UNIT_BYTES;
-        Self { permits: Arc::new(Semaphore::new(units)), units }
+        let modest_permits = Arc::new(Semaphore::new(units / 4));
+        Self { permits: Arc::new(Semaphore::new(units)), units, modest_permits, modest_units: units / 8 }
     }
 
-    async fn turn(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    async fn turn(&self, bytes: usize, has_turn: bool) -> Option<OwnedSemaphorePermit> {
         let units = Some((bytes / UNIT_BYTES).min(self.units)).filter(|&units| units > 0)?;
-        tokio::time::timeout(PATIENCE, self.permits.clone().acquire_many_owned(units as u32)).await.ok()?.ok()
+        let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(units as u32);
+        tokio::select! {
+            biased;
+            turn = acquire(&self.permits) => turn.ok(),
+            turn = acquire(&self.modest_permits), if units <= self.modest_units => turn.ok(),
+            () = tokio::time::sleep(PATIENCE), if !has_turn => None,
+            () = std::future::ready(()), if has_turn => None,
+        }
     }
 
-    pub(crate) async fn parse(&self, sql: &str, account: &Account, guard: Guard) -> Result<Script> {
+    /// A session that already has a turn does not wait for another, since it might be waiting for itself.
+    pub(crate) async fn parse(&self, sql: &str, account: &Account, guard: Guard, has_turn: bool) -> Result<Script> {
         let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
-        let turn = guard.run(async { Ok(self.turn(bytes(TREE_BYTES)).await) }).await?;
+        let turn = guard.run(async { Ok(self.turn(bytes(TREE_BYTES), has_turn).await) }).await?;
         let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
         // A long statement takes seconds, and other sessions' tasks may be queued on this thread.
-        let weighed = if turn.is_some() { tokio::task::block_in_place(parse) } else { parse() };
+        let weighed = if bytes(TREE_BYTES) >= UNIT_BYTES { tokio::task::block_in_place(parse) } else { parse() };
         let (statements, memory) = match weighed {
             Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, account.reservation()),
             weighed => weighed?,
         };
-        Ok(Script { statements, memory: Arc::new(memory), _turn: turn })
+        Ok(Script { statements, memory: Arc::new(memory), turn: turn.map(Arc::new) })
     }
 }

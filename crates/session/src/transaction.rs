@@ -181,15 +181,20 @@ impl Transaction {
     }
 
     pub(crate) async fn view(&self) -> Result<ReadView> {
-        self.view_at(self.snapshot.as_ref()).await
+        self.view_with(&self.work).await
     }
 
     /// All that has been committed, whatever the isolation level, and the transaction's own work.
     pub(crate) async fn latest_view(&self) -> Result<ReadView> {
-        self.view_at(None).await
+        self.view_at(None, &self.work).await
     }
 
-    async fn view_at(&self, fixed: Option<&Snapshot>) -> Result<ReadView> {
+    /// A new view, without what the transaction has done since this was its work.
+    pub(crate) async fn view_with(&self, work: &Arc<Work>) -> Result<ReadView> {
+        self.view_at(self.snapshot.as_ref(), work).await
+    }
+
+    async fn view_at(&self, fixed: Option<&Snapshot>, work: &Arc<Work>) -> Result<ReadView> {
         let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
@@ -202,7 +207,7 @@ impl Transaction {
         let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let catalog = committed.with(&crate::role_changes::rebased(&self.work.catalog, committed.roles()))?;
+        let catalog = committed.with(&crate::role_changes::rebased(&work.catalog, committed.roles()))?;
         Ok(ReadView {
             leader: self.leader.clone(),
             snapshot,
@@ -210,7 +215,7 @@ impl Transaction {
             later: None,
             catalog,
             drift,
-            work: self.work.clone(),
+            work: work.clone(),
             txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,

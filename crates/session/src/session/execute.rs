@@ -43,7 +43,8 @@ impl Session {
         self.arm();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
-        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard()).await?;
+        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard(), false).await?;
+        self.script_turn = script.turn.as_ref().map(Arc::downgrade).unwrap_or_default();
         self.script_memory = Arc::downgrade(&script.memory);
         self.script_has_several = script.statements.len() > 1;
         Ok(script)
@@ -167,6 +168,7 @@ impl Session {
             self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
+        let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
         let mut called: Option<Called> = None;
@@ -209,6 +211,12 @@ impl Session {
                     Box::pin(self.check_definitions_are_current(binding, &bound, &view)).await?;
                 }
                 let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
+                // A portal does not see what its transaction has written since its Bind.
+                if let (Some(work), Statement::Query(_)) = (&work_at_bind, &bound.statement)
+                    && !Arc::ptr_eq(work, &view.work)
+                {
+                    view = self.open_transaction().view_with(work).await?;
+                }
                 // The results of calls are from before these locks, so the calls are made again.
                 if called.take().is_some() || bound_in != view.catalog {
                     continue;
@@ -325,7 +333,11 @@ impl Session {
         let mut shortage = None;
         let bound = self.memory.reservation().weigh(|| {
             let supply = provisions.supply(txn);
-            let environment = Environment { session: self, supply, view, context: self.context_at(view) };
+            // The binder computes some constants itself, such as a LIMIT, and never waits meanwhile.
+            let guard = self.guard();
+            let wanted = expr::Wanted::until_fails(move || guard.check());
+            let context = expr::Context { wanted, ..self.context_at(view) };
+            let environment = Environment { session: self, supply, view, context };
             let bound = sql::bind(parsed, &environment, parameters);
             shortage = environment.supply.shortage();
             bound

@@ -70,6 +70,8 @@ pub struct Session {
     memory: Account,
     /// Accounts for the syntax trees that are being run. A PREPARE among them keeps them.
     script_memory: Weak<Reservation>,
+    /// Its turn in the parse queue, if it is long.
+    script_turn: Weak<tokio::sync::OwnedSemaphorePermit>,
     /// Whether the query string that is running has several statements.
     script_has_several: bool,
     /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
@@ -161,6 +163,7 @@ impl Session {
             guard: handle.arm(None),
             memory,
             script_memory: Weak::new(),
+            script_turn: Weak::new(),
             script_has_several: false,
             bound_memory: None,
             warehouse,
