@@ -33,6 +33,8 @@ pub(crate) struct Calls {
     pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// The columns in which the subqueries that stand for the statement's own calls compute their arguments.
+    pub arguments: HashSet<expr::ColumnId>,
     /// Whether a definition is being bound, or a view that it reads. No call is made then.
     pub are_only_defined: bool,
     pub has_any: bool,

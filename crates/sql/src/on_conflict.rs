@@ -14,7 +14,7 @@ use std::sync::Arc;
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Constraint, Index, Privileges, Table, Timing};
-use model::{LockMode, Result, Since, SqlError, SqlState, Type, Value};
+use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
 
@@ -23,6 +23,7 @@ use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::column_names::column_position;
 use crate::earlier_writes::Keys;
+use crate::refusal::fail;
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
@@ -36,12 +37,6 @@ const SUPERSEDED_ROWS: u64 = 10_000;
 fn affected_twice() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
         .hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
-}
-
-/// A condition that raises an error for any row that evaluates it.
-fn fail(error: &SqlError) -> Result<Expr> {
-    let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
-    expr::call("(fail)", vec![text(error.state.as_str()), text(&error.message)])
 }
 
 /// Raises an error if a condition holds for any row.

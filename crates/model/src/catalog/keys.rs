@@ -193,9 +193,9 @@ impl Table {
         self.keys().find(|index| index.is_primary())
     }
 
-    /// The primary key, if a grouping by it may show the other columns. A hint proves nothing.
+    /// The primary key, if a grouping by it may show the other columns. It may be a hint, which each group must then bear out.
     pub fn determining_key(&self) -> Option<&Index> {
-        self.primary_key().filter(|key| self.enforces(key) && key.timing() == Timing::Immediate)
+        self.primary_key().filter(|key| key.timing() == Timing::Immediate)
     }
 
     /// What a transaction locks from its last check of this table's keys until it has committed.

@@ -94,7 +94,14 @@ impl Frame {
     }
 
     pub fn find<'n>(&self, name: &'n [String]) -> Result<(usize, &'n [String])> {
-        self.variables.find(name).ok_or_else(|| syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
+        let by_number = || {
+            let number = name.first()?.strip_prefix('$')?.parse::<usize>().ok()?;
+            (1..=self.variables.numbered).contains(&number).then(|| (number - 1, &name[1..]))
+        };
+        self.variables
+            .find(name)
+            .or_else(by_number)
+            .ok_or_else(|| syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
     }
 
     pub fn value(&self, name: &[String]) -> Result<Typed> {

@@ -235,7 +235,7 @@ fn declaration(tokens: &mut Tokens) -> Result<Declaration> {
             }
             None => Declared::Alias(tokens.name()?),
         }
-    } else if tokens.eat("cursor") || tokens.eat("no scroll cursor") {
+    } else if tokens.eat("cursor") || tokens.eat("no scroll cursor") || tokens.eat("scroll cursor") {
         if !(tokens.eat("for") || tokens.eat("is")) {
             return Err(SqlError::unsupported("a cursor with arguments"));
         }

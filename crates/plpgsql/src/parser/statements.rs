@@ -8,8 +8,17 @@ use super::tokens::{Tokens, statement};
 use crate::conditions::state_named;
 use crate::program::*;
 
+/// The name that comes next, or a parameter's number such as `$2`, and the position after it.
+fn next_target(tokens: &Tokens) -> Option<(Vec<String>, usize)> {
+    let word = tokens.next_word();
+    match word.strip_prefix('$').is_some_and(|digits| digits.parse::<usize>().is_ok()) {
+        true => Some((vec![word.to_owned()], tokens.position + 1)),
+        false => tokens.name_at(tokens.position),
+    }
+}
+
 pub(super) fn is_assignment(tokens: &Tokens) -> bool {
-    tokens.name_at(tokens.position).is_some_and(|(_, end)| [":=", "=", "["].contains(&tokens.word_at(end)))
+    next_target(tokens).is_some_and(|(_, end)| [":=", "=", "["].contains(&tokens.word_at(end)))
 }
 
 /// Stops at the semicolon.
@@ -35,7 +44,8 @@ pub(super) fn simple(tokens: &mut Tokens, routine: &Routine) -> Result<Statement
         "commit" | "rollback" if tokens.sees(";") => Statement::EndTransaction { commits: word == "commit" },
         "open" => {
             let cursor = tokens.name()?;
-            let source = (tokens.eat("for") || tokens.eat("no scroll for")).then(|| source(tokens, &[])).transpose()?;
+            let has_source = ["for", "no scroll for", "scroll for"].into_iter().any(|words| tokens.eat(words));
+            let source = has_source.then(|| source(tokens, &[])).transpose()?;
             Statement::Open { cursor, source }
         }
         "fetch" => {
@@ -55,7 +65,8 @@ pub(super) fn simple(tokens: &mut Tokens, routine: &Routine) -> Result<Statement
 }
 
 fn assignment(tokens: &mut Tokens) -> Result<Statement> {
-    let target = tokens.name()?;
+    let (target, end) = next_target(tokens).ok_or_else(|| tokens.unexpected())?;
+    tokens.position = end;
     let mut index = None;
     if tokens.eat("[") {
         index = Some(tokens.expression(&["]", ":"])?);

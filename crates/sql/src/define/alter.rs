@@ -198,7 +198,7 @@ impl Binder<'_> {
         others.into_iter().try_for_each(|action| self.alter_table(table, action, rows))
     }
 
-    /// A view that groups by a primary key may show the table's other columns, for as long as that key is enforced.
+    /// A view that groups by a primary key may show the table's other columns, for as long as the table has that key.
     fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, cascade: bool) -> Result<()> {
         let Some(key) = old.determining_key() else { return Ok(()) };
         if new.determining_key().is_some_and(|kept| kept.id == key.id) {

@@ -195,7 +195,9 @@ impl Binder<'_> {
             let all = given.iter().map(typed).collect::<Result<Vec<_>>>()?;
             let inputs = || all.iter().filter(|(mode, _)| *mode != ParameterMode::Out).map(|(_, ty)| *ty);
             let has_all = |it: &Routine| it.parameters.iter().map(|it| it.ty).eq(all.iter().map(|(_, ty)| *ty));
-            found.retain(|(it, _)| it.input_types().eq(inputs()) || it.is_procedure && has_all(it));
+            // A procedure may also be named by all its parameters, unless their modes are given.
+            let has_modes = all.iter().any(|(mode, _)| *mode != ParameterMode::In);
+            found.retain(|(it, _)| it.input_types().eq(inputs()) || it.is_procedure && !has_modes && has_all(it));
             spelling = format!("{name}({})", inputs().join(", "));
         }
         found.sort_by_key(|(_, place)| *place);

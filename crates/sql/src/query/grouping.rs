@@ -4,16 +4,18 @@
 //! is replaced by the key's column, and any column of FROM that is left is an error.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::{Itertools, izip};
-use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
+use model::catalog::Table;
+use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, ScanColumn};
 
 use super::ordering::Targets;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
-use crate::refusal::refuse;
+use crate::refusal::{fail, refuse};
 use crate::scalar::{comparable, is_null};
 use crate::scope::{Clause, WrittenKey, unqualified_fields};
 use crate::syntax::ast;
@@ -240,13 +242,16 @@ impl Binder<'_> {
         let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::key_of(key.clone()))).collect();
         let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
-        let dependent = if sets.len() == 1 { self.determined_by(&keys, &plan) } else { Vec::new() };
-        let any_value = |(column, table): (Column, ObjectId)| {
+        let mut replacements = Vec::new();
+        for (column, table) in self.determined_by(&keys, &sets, &plan) {
             let value = self.any_value(column.into(), &mut aggregates);
-            self.recorder.iter_mut().for_each(|recorder| _ = recorder.determined.insert(value.id, table));
-            (column.into(), value.into())
-        };
-        let mut replacements: Vec<_> = dependent.into_iter().map(any_value).collect();
+            self.recorder.iter_mut().for_each(|recorder| _ = recorder.determined.insert(value.id, table.id));
+            let shown = match table.determining_key().is_some_and(|key| table.enforces(key)) {
+                true => Some(value.into()),
+                false => self.only_value(column, value, &table, &mut aggregates).ok(),
+            };
+            replacements.extend(shown.map(|shown| (column.into(), shown)));
+        }
         let is_degenerate = keys.is_empty() && aggregates.is_empty();
         let plan = if is_degenerate && self.may_discard(&plan) { Logical::unit() } else { plan.extend(computed) };
 
@@ -299,8 +304,9 @@ impl Binder<'_> {
         Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, replacements, lost }))
     }
 
-    /// The other columns that are used of each table whose primary key is among the keys. A hint proves nothing.
-    fn determined_by(&self, keys: &[Expr], plan: &Logical) -> Vec<(Column, ObjectId)> {
+    /// The other columns that are used of each table whose primary key is in every grouping set.
+    fn determined_by(&self, keys: &[Expr], sets: &[Set], plan: &Logical) -> Vec<(Column, Arc<Table>)> {
+        let is_common = |column: &Column| sets.iter().all(|set| set.iter().any(|&key| keys[key] == (*column).into()));
         let mut determined = Vec::new();
         plan.visit(&mut |node| {
             let Logical::Scan(scan) = node else { return };
@@ -309,16 +315,43 @@ impl Binder<'_> {
             let is_key = |column: &Column| keys.contains(&(*column).into());
             let is_grouped = |number| {
                 let is_it = |source: &ScanColumn| matches!(source, ScanColumn::Stored(it) if it.number == number);
-                scan.columns.iter().any(|(column, source)| is_it(source) && is_key(column))
+                scan.columns.iter().any(|(column, source)| is_it(source) && is_common(column))
             };
             if primary.columns.iter().copied().all(is_grouped) {
                 let others = scan.columns.iter().map(|(column, _)| *column).filter(|column| !is_key(column));
                 let used = others.filter(|column| self.usage.columns.contains(&column.id));
-                determined.extend(used.map(|column| (column, table.id)));
+                determined.extend(used.map(|column| (column, table.clone())));
             }
         });
         determined.retain(|(column, _)| plan.outputs().contains(column));
         determined
+    }
+
+    /// A hint proves nothing, so `any` of a group's values stands for a column only where the group has no other.
+    fn only_value(
+        &mut self,
+        column: Column,
+        any: Column,
+        table: &Table,
+        aggregates: &mut Vec<(Column, Aggregate)>,
+    ) -> Result<Expr> {
+        let name = self.columns.name(column.id).to_owned();
+        let error = grouping_error(format!(
+            "column \"{name}\" has several values in a group, since \"{}\" repeats its primary key, which is a hint",
+            table.name.name
+        ));
+        let text = expr::coerce(column.into(), Type::Text, Coercion::Explicit)?;
+        let mut conditions = Vec::new();
+        for compared in [text, is_null(column.into())] {
+            let [least, greatest] = [AggregateFunction::Min, AggregateFunction::Max].map(|function| {
+                let bound = self.columns.add(&name, compared.ty());
+                aggregates.push((bound, Aggregate::new(function, vec![compared.clone()], bound.ty)));
+                bound.into()
+            });
+            conditions.push((expr::compare(CompareOp::Lt, least, greatest)?, fail(&error)?));
+        }
+        let is_only = Expr::Case { branches: conditions, otherwise: Box::new(Expr::TRUE) };
+        Ok(Expr::Case { branches: vec![(is_only, any.into())], otherwise: Box::new(Expr::null(any.ty)) })
     }
 
     /// Without keys or aggregates, the groups do not depend on the input, and PostgreSQL does not run it. We keep it
@@ -404,12 +437,22 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// As in PostgreSQL, a subquery may use only the keys that are plain columns.
+    /// As in PostgreSQL, a subquery may use only the keys that are plain columns. The arguments of an inlined
+    /// function are not in a subquery as written, and may use any.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
         if let Deferred::Subquery { plan, .. } = deferred {
+            let mut expression_key = |part: &Expr| {
+                let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
+                found.map(|(_, new)| new.clone())
+            };
+            plan.visit_mut(&mut |node| {
+                let Logical::Project { exprs, .. } = node else { return };
+                let arguments = exprs.iter_mut().filter(|(column, _)| self.calls.arguments.contains(&column.id));
+                arguments.for_each(|(_, argument)| argument.replace(&mut expression_key));
+            });
             let mut replacement = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && key.as_column().is_some());
-                found.map(|(_, new)| new.clone()).inspect(|new| self.record_shown(new))
+                found.map(|(_, new)| new.clone()).inspect(|new| new.visit(&mut |part| self.record_shown(part)))
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
             if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {

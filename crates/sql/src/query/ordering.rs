@@ -112,8 +112,13 @@ impl Binder<'_> {
     ) -> Result<Targets> {
         let (names, exprs) = outputs.into_iter().unzip();
         let mut targets = Targets { exprs, names, order_by: Vec::new(), distinct: Distinct::No };
+        // Each copy of a subquery, or of a call that becomes one, has a column of its own, so only its syntax tells.
+        let mut subqueries = Vec::new();
         for &ast::OrderKey { ref expr, descending, nulls_first } in &ordering.order_by {
             let target = self.target(&mut targets, expr, "ORDER BY")?;
+            if self.has_deferred(&targets.exprs[target]) {
+                subqueries.push((expr, target));
+            }
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
                 targets.order_by.push(TargetKey { target, descending, nulls_first });
             }
@@ -132,7 +137,10 @@ impl Binder<'_> {
                 Distinct::Rows
             }
             Some(ast::Distinct::On(items)) => {
-                let on = items.iter().map(|item| self.target(&mut targets, item, "DISTINCT ON"));
+                let on = items.iter().map(|item| match subqueries.iter().find(|(key, _)| *key == item) {
+                    Some(&(key, target)) => self.record_copy_of_key(&mut targets, item, key, target).map(|()| target),
+                    None => self.target(&mut targets, item, "DISTINCT ON"),
+                });
                 let on = on.collect::<Result<Vec<_>>>()?;
                 let leading: Vec<_> =
                     targets.order_by.iter().map(|key| key.target).take_while(|key| on.contains(key)).collect();
@@ -143,6 +151,23 @@ impl Binder<'_> {
             }
         };
         Ok(targets)
+    }
+
+    /// A definition stores an item of DISTINCT ON exactly as it does the item of ORDER BY that is spelled like it.
+    fn record_copy_of_key(
+        &mut self,
+        targets: &mut Targets,
+        item: &ast::Expr,
+        key: &ast::Expr,
+        target: usize,
+    ) -> Result<()> {
+        let count = targets.exprs.len();
+        if self.recorder.is_some() && self.target(targets, item, "DISTINCT ON")? != target {
+            targets.exprs.truncate(count);
+            self.record_shared_key(key, key);
+            self.record_shared_key(item, key);
+        }
+        Ok(())
     }
 
     fn target(&mut self, targets: &mut Targets, item: &ast::Expr, clause: &str) -> Result<usize> {

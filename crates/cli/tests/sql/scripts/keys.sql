@@ -135,9 +135,8 @@ SELECT name FROM account GROUP BY ROLLUP (id);
 SELECT later FROM seat GROUP BY n;
 SELECT c FROM pair GROUP BY a, b;
 
--- A hint determines nothing, and stops nothing.
+-- A hint determines them only where the rows bear it out, and stops nothing.
 CREATE TABLE hinted (id int PRIMARY KEY, v int) DISTRIBUTED RANDOMLY;
--- expect: 42803
 SELECT v FROM hinted GROUP BY id;
 -- expect: 0A000
 INSERT INTO hinted VALUES (1, 1) ON CONFLICT (id) DO NOTHING;
