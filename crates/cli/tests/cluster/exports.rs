@@ -1,6 +1,7 @@
 //! Publishing an export's files is a commit: it happens once, and nothing after it invites the client to try again.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::loading::{cluster_with_folder, write};
 
@@ -30,7 +31,9 @@ async fn an_export_takes_over_the_claim_of_a_coordinator_that_died() {
     let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
     write(&folder, "out/_publishing", "1-dead");
     write(&folder, "out/_writing-1-dead/draft", "2\n");
+    let began = Instant::now();
     session.run("COPY (SELECT 1) TO 'out/'").await;
+    assert!(began.elapsed() >= Duration::from_secs(10), "it did not wait for the claim's holder");
     assert!(folder.join("out/_SUCCESS").exists());
     assert_eq!(fs::read_dir(folder.join("out")).unwrap().count(), 2);
 }
