@@ -122,6 +122,13 @@ def listed_differences():
     return listed
 
 
+def is_listed(statement, listed):
+    """The list may excuse a timeout, but never a crash, a hang or an internal error, which have the same verdict."""
+    if statement["verdict"].startswith(BROKEN) and not statement["detail"].startswith("Ledgerline: 57014 "):
+        return False
+    return listed.get(statement["place"]) == statement["verdict"]
+
+
 def record(place, sql, outcome):
     return {"place": place, "verdict": outcome.heading(), "sql": sql, "detail": outcome.detail}
 
@@ -160,7 +167,7 @@ def main():
         for _ in range(jobs):
             for records in iter(results.get, None):
                 for each in records:
-                    if listed.get(each["place"]) == each["verdict"]:
+                    if is_listed(each, listed):
                         each["verdict"] = f"listed, with its reason: {each['verdict']}"
                     counts[each["verdict"]] += 1
                     print(json.dumps(each), file=log)
