@@ -45,6 +45,13 @@ def fail(line, code):
     line.update(tag=None, error={"code": code, "message": "doctored"})
 
 
+def fail_after_an_export(record, kind, cause):
+    message = f"the transaction failed after it had exported files\nDETAIL:  It failed with: doctored ({cause}).\n"
+    line = first(record, lambda line: line.get("kind") == kind and "commit_sent" in line and line.get("how") != "COPY")
+    del line["commit_sent"]
+    line.update(tag=None, error={"code": "08007", "message": message})
+
+
 def refuse_a_free_key(record):
     first(record, lambda line: code_of(line) == "23505").update(keys=[1, 2])
 
@@ -63,6 +70,8 @@ DOCTORS = [
     ("a key is refused only if another writer has committed it", refuse_a_free_key),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "23505")),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "58030")),
+    ("errors have the contract's SQLSTATEs", lambda record: fail_after_an_export(record, "upsert", "40001")),
+    ("errors have the contract's SQLSTATEs", lambda record: fail_after_an_export(record, "export_and_load", "40P01")),
     ("readers and idle sessions notice nothing unless their coordinator is hit", lambda record: fail(record[0], "40001")),
     ("no statement hangs on a coordinator that is well", lambda record: record[0].update(gave_up=True)),
     ("service resumes in time", list.pop),

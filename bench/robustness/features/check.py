@@ -28,6 +28,7 @@ PROMISES = {
 }
 NO_SUCH_SNAPSHOT = {"22023", "42704"}
 IO_ERROR = "58030"
+FAILED_AFTER_EXPORT = re.compile(r"the transaction failed after it had exported files\nDETAIL:  It failed with: (.*) \((\w{5})\)\.\n")
 
 
 def bits(steps):
@@ -103,6 +104,15 @@ def is_exporting(line):
     return line.get("kind") == "export_and_load" and bool(re.match(r"COPY \(|INSERT INTO \w+_writable ", line["at"]))
 
 
+def with_its_cause(line):
+    """Files that are published cannot be rolled back, so a later failure comes as 08007. The error that it names is judged in its place."""
+    may_have_published = is_exporting(line) or line.get("how") == "external tables" and not line["at"].startswith(("BEGIN", "CREATE"))
+    cause = FAILED_AFTER_EXPORT.match(line["error"]["message"])
+    if may_have_published and cause and code_of(line) == "08007":
+        return line | {"error": {"code": cause[2], "message": cause[1]}}
+    return line
+
+
 def may_close_a_cycle(line, other):
     """Loads never wait for each other, so a cycle takes another client, and a change of partitions on one side."""
     is_beside = other["client"] != line["client"] and other["began"] <= line["ended"] and line["began"] <= other["ended"]
@@ -130,7 +140,7 @@ def check_failures(record, faults, verdict):
             return line in partition_writers and any(may_close_a_cycle(line, other) for other in partition_writers)
         return code_of(line) in line.get("may_get", [])
 
-    check_errors([line for line in record if "error" in line and not is_excused(line)], faults, verdict)
+    check_errors([with_its_cause(line) for line in record if "error" in line and not is_excused(line)], faults, verdict)
     for line in record:
         if "gave_up" in line and all(it["spares_readers"] and line["via"] not in it["drops"] for it in faults_during(line)):
             verdict.breach("no statement hangs on a coordinator that is well", line, line.get("at", line["op"]))
