@@ -22,8 +22,8 @@ DEFINER = 0
 ARCHIVIST = 5
 ARCHIVE_ROWS = 120_000
 ARCHIVE_BATCHES = 6000
-# With so many columns, in files of so few rows, what a segment knows of its files does not fit in memory.
-PAGED_COLUMNS, PAGED_FILE_ROWS = 400, 100
+# With so many columns, in files of so few rows, what a segment knows of its files does not fit in memory. Each INSERT leaves a file on each segment.
+PAGED_COLUMNS, PAGED_INSERT_ROWS = 400, 800
 
 SCHEMA = f"""
     DROP VIEW IF EXISTS audit_latest;
@@ -42,9 +42,11 @@ SCHEMA = f"""
 
 def archive(is_paged):
     padding = "".join(f", (n / 50000 + {column})::int AS c{column}" for column in range(PAGED_COLUMNS * is_paged))
-    rows = f"SELECT n, n % {ARCHIVE_BATCHES} AS batch, 0::bigint AS amount{padding} FROM generate_series(1, {ARCHIVE_ROWS}) n"
-    small_files = f"SET ledgerline.file_rows = {PAGED_FILE_ROWS};" * is_paged
-    return f"DROP TABLE IF EXISTS audit_archive; {small_files} CREATE TABLE audit_archive AS {rows} DISTRIBUTED BY (n)"
+    query = f"SELECT n, n % {ARCHIVE_BATCHES} AS batch, 0::bigint AS amount{padding} FROM generate_series({{}}, {{}}) n"
+    size = PAGED_INSERT_ROWS if is_paged else ARCHIVE_ROWS
+    first, *others = (query.format(start + 1, start + size) for start in range(0, ARCHIVE_ROWS, size))
+    inserts = "".join(f"; INSERT INTO audit_archive {rows}" for rows in others)
+    return f"DROP TABLE IF EXISTS audit_archive; CREATE TABLE audit_archive AS {first} DISTRIBUTED BY (n){inserts}"
 
 
 OPENING_TOTALS = {f"accounts {writer}": [ACCOUNTS, ACCOUNTS * (ACCOUNTS + 1) // 2] for writer in BOOKKEEPERS}
