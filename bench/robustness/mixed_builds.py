@@ -43,6 +43,8 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     with cluster.connect(on=cluster.processes(role="coordinator")[0]["host"]) as db:
         outcomes = [rig.attempt(db, sql) for sql in WHILE_MIXED]
     assert cluster.command("upgrade").returncode == 0
+    if outcomes[-1] == "55000":
+        cluster.connect().execute(WHILE_MIXED[-1])
     for day in range(3):
         cluster.connect(on=f"h{day}").execute(f"INSERT INTO march VALUES ({day}, 100, 7)")
     stored = cluster.connect().execute("SELECT price, kilos FROM charge ORDER BY day").fetchall()

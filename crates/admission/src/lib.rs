@@ -339,7 +339,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_of_cheaper_queries_holds_a_large_one_up_only_until_those_that_ran_before_it_end() {
+    fn a_large_query_starts_within_two_rounds_of_the_places_however_many_cheaper_ones_come() {
         for (large, cheap) in [(40, 1), (60, 10), (70, 10), (75, 20)] {
             let mut queue = queue_of(&[(demand(cheap, 50), "cheap"); PLACES]);
             let now = Instant::now();
