@@ -8,4 +8,4 @@
 
 **Test.** The reproduction.
 
-**Cost.** The leader's host cannot be drained while transactions of over 30 s always overlap. A statement that is let through starts its timeout afresh.
+**Cost.** That limit stalled drains, and [now yields to longer transactions](bug-the-leaders-host-never-drains-while-long-transactions-overlap.md). A statement that is let through starts its timeout afresh.

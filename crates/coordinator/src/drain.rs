@@ -6,7 +6,7 @@
 //! - The sessions of a standby on that host end between transactions, and new ones are refused.
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
-//!   that runs out costs only that wait. Later ones may last longer, up to a limit, so that longer queries are outlasted too.
+//!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
 //! - Advisory locks are in the leader's memory alone, so it also waits until no session of a standby holds one.
 
 use std::convert::Infallible;
@@ -27,8 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A pause may last this long, or half as long as the handover has been due if that is longer.
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
-/// Every client waits out a pause, so none is longer than this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// Every client waits out a pause, so none is longer than this until longer transactions have been seen to end.
+const LONG_PAUSE: Duration = Duration::from_secs(30);
 /// The age that a standby reports for a session with advisory locks. No pause would see them released.
 const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
@@ -88,6 +88,30 @@ impl Call for CountClients {
 
 pub(crate) fn is_on_draining_host(state: &ClusterState, coordinator: CoordinatorId) -> bool {
     state.draining().is_some_and(|host| host == state.layout().coordinator_host(coordinator))
+}
+
+/// How long the load's transactions last. One that never ends says nothing of that, and earns no longer pause.
+#[derive(Default)]
+struct TransactionAges {
+    oldest_open: Duration,
+    oldest_ended: Duration,
+}
+
+impl TransactionAges {
+    fn note(&mut self, oldest_open: Duration) {
+        if oldest_open >= AGE_OF_LOCK_HOLDER {
+            return;
+        }
+        // Ages come from several coordinators, so a slight fall may be only a late answer.
+        if oldest_open + LOOK_EVERY < self.oldest_open {
+            self.oldest_ended = self.oldest_ended.max(self.oldest_open);
+        }
+        self.oldest_open = oldest_open;
+    }
+
+    fn pause_limit(&self, due_for: Duration) -> Duration {
+        (due_for / 2).clamp(FIRST_PAUSE_LIMIT, LONG_PAUSE.max(self.oldest_ended * 3 / 2))
+    }
 }
 
 impl Coordinator {
@@ -217,27 +241,30 @@ impl Leader {
     }
 
     pub(crate) async fn drain_coordinators(&self) -> Infallible {
-        let mut due_since = None;
+        let mut due = None;
         loop {
             sleep(LOOK_EVERY).await;
             if self.is_on_draining_host(self.log.peers.me) {
-                let waited = due_since.get_or_insert_with(Instant::now).elapsed();
-                self.try_quiet_handover((waited / 2).clamp(FIRST_PAUSE_LIMIT, LONGEST_PAUSE)).await;
+                let (since, ages) = due.get_or_insert_with(|| (Instant::now(), TransactionAges::default()));
+                self.try_quiet_handover(ages.pause_limit(since.elapsed()), ages).await;
                 continue;
             }
-            due_since = None;
+            due = None;
         }
     }
 
-    async fn try_quiet_handover(&self, pause_limit: Duration) {
+    async fn try_quiet_handover(&self, pause_limit: Duration, ages: &mut TransactionAges) {
+        let oldest = self.oldest_transaction(false).await.unwrap_or_default();
+        ages.note(oldest);
         // A transaction that has already lasted as long as the pause could is unlikely to end within it.
-        if self.oldest_transaction(false).await > Some(pause_limit) {
+        if oldest > pause_limit {
             return;
         }
         let Some(successor) = self.fit_standby().await else { return };
         let began = Instant::now();
         let mut pause = self.clients.pause();
         while let Some(age) = self.oldest_transaction(true).await {
+            ages.note(age);
             let is_in_vain = began.elapsed() > pause_limit || age >= AGE_OF_LOCK_HOLDER;
             if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
@@ -253,5 +280,23 @@ impl Leader {
         pause.ends_sessions = true;
         self.log.hand_over_to(successor).await;
         sleep(HANDOVER_PATIENCE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pauses_grow_to_outlast_transactions_that_end_but_not_one_that_stays_open() {
+        let hour = Duration::from_secs(3600);
+        let mut ages = TransactionAges::default();
+        for age in [Duration::from_secs(10), AGE_OF_LOCK_HOLDER, Duration::from_secs(200)] {
+            ages.note(age);
+        }
+        assert_eq!(ages.pause_limit(hour), LONG_PAUSE);
+        ages.note(Duration::from_secs(100));
+        assert_eq!(ages.pause_limit(hour), Duration::from_secs(300));
+        assert_eq!(ages.pause_limit(Duration::ZERO), FIRST_PAUSE_LIMIT);
     }
 }
