@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use model::call::Call;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
@@ -20,12 +21,14 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Leader;
+use crate::{Leader, SupportedVersions};
 
 /// Longer than any silence that the failure detector tolerates, so that a slow answer is never thrown away.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a copy that refuses connections, as one does that is about to start.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// A silent host without copies holds up the next call to the others, whose answers must stay fresh.
+const EMPTY_HOST_TIMEOUT: Duration = Duration::from_secs(1);
 const DECISION_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a new leader takes to find the copies of a cluster that is starting.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
@@ -250,6 +253,23 @@ impl Leader {
                 (contact.asked_at, contact.answered) = (Some(asked_at), answered);
             }
             let _due = timeout(if answered { HEARTBEAT } else { REDIAL_INTERVAL }, call_now.notified()).await;
+        }
+    }
+
+    /// A host without copies gets no heartbeats, so its own process is asked whether it is up.
+    pub(crate) async fn call_empty_hosts(&self) -> Infallible {
+        let peers = &self.log.peers;
+        loop {
+            let layout = self.layout();
+            let occupied: BTreeSet<_> = self.applied().state.copies().map(|(_, place)| place.host).collect();
+            let call = async |host| {
+                let address = layout.host_process_address(host, &peers.config);
+                if let Ok(Ok(_)) = timeout(EMPTY_HOST_TIMEOUT, peers.network.call(&address, &SupportedVersions)).await {
+                    self.heartbeats.detector.lock().heard_from_empty_host(self.heartbeats.now(), host);
+                }
+            };
+            let empty: Vec<_> = layout.host_ids().filter(|host| !occupied.contains(host)).collect();
+            tokio::join!(join_all(empty.into_iter().map(call)), sleep(HEARTBEAT));
         }
     }
 

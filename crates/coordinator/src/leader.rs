@@ -139,6 +139,7 @@ impl Leader {
         tokio::select! {
             () = self.direct_copies() => {}
             () = self.act_on_reports() => {}
+            never = self.call_empty_hosts() => match never {},
             never = self.balance_reads() => match never {},
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},

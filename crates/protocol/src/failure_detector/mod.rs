@@ -66,6 +66,11 @@ impl FailureDetector {
         self.sightings.record(now, segment, place, report);
     }
 
+    /// The process of a host that has no copy answered, so the host can take a stand-in.
+    pub fn heard_from_empty_host(&mut self, now: Duration, host: HostId) {
+        self.sightings.record_host_process(now, host);
+    }
+
     /// The copy's host refused a connection to it, so its process is not merely slow.
     pub fn refused(&mut self, segment: SegmentId, place: Place) {
         self.sightings.record_refusal(segment, place);

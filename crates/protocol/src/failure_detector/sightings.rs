@@ -30,6 +30,8 @@ struct Sighting {
 pub(super) struct Sightings {
     copies: BTreeMap<(SegmentId, Place), Sighting>,
     pub hosts: Hosts,
+    /// When the host process last answered, for the hosts that were asked because they had no copy.
+    host_processes: BTreeMap<HostId, Duration>,
 }
 
 impl Sightings {
@@ -45,6 +47,10 @@ impl Sightings {
         sighting.heard_at = now;
         sighting.is_refusing = false;
         sighting.report = Some(report);
+    }
+
+    pub fn record_host_process(&mut self, now: Duration, host: HostId) {
+        self.host_processes.insert(host, now);
     }
 
     pub fn record_refusal(&mut self, segment: SegmentId, place: Place) {
@@ -134,9 +140,13 @@ impl Sightings {
         self.copies.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
     }
 
-    /// The hosts on which some copy is answering, and has a disk that works.
+    /// The hosts on which some copy is answering, and has a disk that works. A host with no copy need only answer.
     pub fn fit_hosts(&self, now: Duration) -> BTreeSet<HostId> {
-        self.answers(now).filter(|(_, report)| has_working_disk(report)).map(|(copy, _)| copy.place.host).collect()
+        let working = self.answers(now).filter(|(_, report)| has_working_disk(report));
+        let is_fresh = |heard_at: Duration| now.saturating_sub(heard_at) < self.patience().stretch(FRESH);
+        let is_empty = |host: HostId| self.copies.keys().all(|(_, place)| place.host != host);
+        let empty = self.host_processes.iter().filter(|(host, heard_at)| is_fresh(**heard_at) && is_empty(**host));
+        working.map(|(copy, _)| copy.place.host).chain(empty.map(|(host, _)| *host)).collect()
     }
 
     /// The hosts on which some copy's last flush was slow.
