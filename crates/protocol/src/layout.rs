@@ -138,6 +138,25 @@ impl ClusterLayout {
         self.host_ids().filter(|host| is_used[usize::from(host.0)]).collect()
     }
 
+    /// Where the mirrors of a new host's segments belong: on different hosts, and first on those with the fewest homes.
+    /// A host that is not in use may be down, so it is taken only when the others are full.
+    pub fn hosts_for_new_mirrors(&self, count: u16) -> Vec<HostId> {
+        let in_use = self.hosts_in_use();
+        let mut homes = vec![0; self.hosts.len()];
+        self.homes.iter().flatten().for_each(|home| homes[usize::from(home.host.0)] += 1);
+        let mut mirrors = Vec::new();
+        for _ in 0..count {
+            let drawbacks = |host: &HostId| {
+                let new = mirrors.iter().filter(|mirror| *mirror == host).count();
+                let load = homes[usize::from(host.0)] + new;
+                (load >= usize::from(self.host(*host).slots), !in_use.contains(host), new, load)
+            };
+            let best = self.host_ids().min_by_key(drawbacks);
+            mirrors.extend(best);
+        }
+        mirrors
+    }
+
     pub fn host(&self, host: HostId) -> &Host {
         &self.hosts[usize::from(host.0)]
     }
@@ -241,6 +260,23 @@ mod tests {
                 assert_eq!(mirrors.len(), usize::from(segments_per_host.min(hosts - 1)));
             }
         }
+    }
+
+    #[test]
+    fn the_mirrors_of_added_hosts_are_spread_and_leave_a_spare_host_empty() {
+        let mut layout = ClusterLayout::regular(8, 4, 16);
+        for count in [0].into_iter().chain([4; 40]) {
+            let mirrors = layout.hosts_for_new_mirrors(count);
+            assert_eq!(mirrors.iter().collect::<BTreeSet<_>>().len(), usize::from(count));
+            let added = HostId(layout.host_count());
+            layout.hosts.push(layout.hosts[0].clone());
+            layout
+                .homes
+                .extend(mirrors.iter().map(|mirror| [added, *mirror].map(|host| Place { host, slot: Slot(0) })));
+        }
+        let load = |host| layout.homes.iter().flatten().filter(|home| home.host == host).count();
+        assert_eq!(load(HostId(8)), 0);
+        assert_eq!(layout.host_ids().map(load).max(), Some(9));
     }
 
     #[test]

@@ -49,10 +49,7 @@ fn add_host(live: &Live, args: Args) -> Result<Value> {
             slots: config.slots_per_host(),
             is_retired: false,
         };
-        // The hosts take turns, so that several new hosts do not put all their mirrors on the first.
-        let hosts: Vec<_> = layout.host_ids().collect();
-        let turns = hosts.iter().copied().cycle().skip(usize::from(layout.segment_count()) % hosts.len());
-        Ok(LayoutChange::AddHost { host, mirrors: turns.take(segments.into()).collect() })
+        Ok(LayoutChange::AddHost { host, mirrors: layout.hosts_for_new_mirrors(segments) })
     })
 }
 
