@@ -83,6 +83,9 @@ enum Command {
         /// A further DNS name or address by which clients reach a coordinator; may be repeated
         #[arg(long, value_name = "NAME")]
         also_named: Vec<String>,
+        /// A name of the present certificate that the new one should not keep; may be repeated
+        #[arg(long, value_name = "NAME")]
+        no_longer_named: Vec<String>,
     },
     /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
     Demo(demo::Options),
@@ -141,7 +144,9 @@ fn run(command: Command) -> Result<()> {
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
         Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
-        Command::Secrets { config, also_named } => secrets::make(&config, &also_named),
+        Command::Secrets { config, also_named, no_longer_named } => {
+            secrets::make(&config, &also_named, &no_longer_named)
+        }
         Command::Demo(options) => block_on(demo::run(&options)),
         Command::DeclareLost { dir, host } => block_on(declare_lost::declare_lost(&dir, &host)),
         Command::Coordinator { parent, id } => server::run_coordinator(&parent, CoordinatorId(id)),

@@ -12,13 +12,13 @@ use trust::{Secrets, SecretsFolder};
 use crate::folder::{HostFolder, read_config, secrets_in};
 
 /// Says where each secret is, and never what it is.
-pub fn make(config_file: &Path, other_names: &[String]) -> Result<()> {
+pub fn make(config_file: &Path, other_names: &[String], dropped_names: &[String]) -> Result<()> {
     let config = read_config(config_file)?;
     let folder = SecretsFolder::beside(config_file);
     let [member, authority, password] =
         [folder.member_file(), folder.authority_file(), folder.password_file()].map(|path| path.display().to_string());
     if folder.member_file().exists() {
-        folder.reissue_certificate(&config, other_names)?;
+        folder.reissue_certificate(&config, other_names, dropped_names)?;
         println!("The secrets were kept, and the coordinators have a new certificate for their present addresses.");
         println!("Copy {member} to their hosts, and restart those one at a time.");
         return Ok(());

@@ -11,6 +11,7 @@
 //!
 //! Invariant: no type that holds a secret can be printed, and no error quotes one.
 
+mod certificate_names;
 mod handshake;
 mod mint;
 mod pinning;

@@ -19,6 +19,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use model::config::ClusterConfig;
 use model::scram::Verifier;
 
+use crate::certificate_names::names_in;
 use crate::secrets::write_privately;
 use crate::tls::{Fallible, Identity};
 use crate::{Secrets, random_bytes};
@@ -86,11 +87,17 @@ impl SecretsFolder {
 
     /// Gives the coordinators a certificate for their present addresses. Nothing else changes, so hosts can take up the
     /// new file one at a time, and clients need nothing new.
-    pub fn reissue_certificate(&self, config: &ClusterConfig, other_names: &[String]) -> io::Result<()> {
+    ///
+    /// It keeps the old one's names, unless they are `dropped`, since the file does not say where coordinators have moved.
+    pub fn reissue_certificate(&self, config: &ClusterConfig, added: &[String], dropped: &[String]) -> io::Result<()> {
         let mut secrets = Secrets::read(&self.member_file())?;
+        let chain = secrets.towards_clients.chain().unwrap_or_default();
+        let mut other_names = chain.first().and_then(|certificate| names_in(certificate)).unwrap_or_default();
+        other_names.retain(|name| !dropped.contains(name));
+        other_names.extend_from_slice(added);
         let key_file = self.authority_key_file();
         let issued =
-            fs::read_to_string(&key_file).map_err(Into::into).and_then(|key| certify(config, &key, other_names));
+            fs::read_to_string(&key_file).map_err(Into::into).and_then(|key| certify(config, &key, &other_names));
         secrets.towards_clients =
             issued.map_err(|error| io::Error::other(format!("cannot sign with {}: {error}", key_file.display())))?;
         secrets.write(&self.member_file())

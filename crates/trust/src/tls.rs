@@ -9,6 +9,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::ClusterId;
 use rcgen::{
@@ -18,8 +19,9 @@ use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -103,6 +105,16 @@ fn without_resumption(mut config: ServerConfig) -> TlsAcceptor {
     Arc::new(config).into()
 }
 
+/// Members check their certificate as of a day in 2020, since a host's clock may say that it is not valid yet.
+#[derive(Debug)]
+struct StoppedClock;
+
+impl TimeProvider for StoppedClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_600_000_000)))
+    }
+}
+
 /// TLS 1.3 in which both ends show the members' certificate.
 #[derive(Clone)]
 pub struct MemberTls {
@@ -122,11 +134,13 @@ impl MemberTls {
         let itself = Arc::new(itself);
 
         let verifier = WebPkiClientVerifier::builder_with_provider(itself.clone(), provider.clone()).build()?;
-        let server = ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&versions)?;
+        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(StoppedClock));
+        let server = server.with_protocol_versions(&versions)?;
         let server = server.with_client_cert_verifier(verifier);
         let server = server.with_single_cert(identity.chain()?, identity.private_key()?)?;
 
-        let client = ClientConfig::builder_with_provider(provider).with_protocol_versions(&versions)?;
+        let client =
+            ClientConfig::builder_with_details(provider, Arc::new(StoppedClock)).with_protocol_versions(&versions)?;
         let client = client.with_root_certificates(itself);
         let mut client = client.with_client_auth_cert(identity.chain()?, identity.private_key()?)?;
         client.resumption = Resumption::disabled();
