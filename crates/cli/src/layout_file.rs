@@ -60,6 +60,10 @@ pub fn forget_unconfirmed(dir: &Path) -> io::Result<()> {
 }
 
 fn replace(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    // A host must be able to start on a full disk.
+    if fs::read(dir.join(name)).is_ok_and(|present| present == bytes) {
+        return File::open(dir)?.sync_all();
+    }
     let draft = dir.join(LAYOUT_FILE).with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(bytes)?;
