@@ -43,6 +43,10 @@ use crate::status::QueryRecord;
 
 /// Failover is promised within a minute.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
+/// An attempt that ran for this long had a working cluster, so what ended it is a new failure.
+const LONG_ATTEMPT: Duration = Duration::from_secs(20);
+/// A statement may itself be what makes its long attempts fail, so only this many earn it another minute.
+const MOST_LONG_ATTEMPTS: u32 = 5;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -156,6 +160,7 @@ impl Dispatch {
             replay.gather().await?;
         }
         let mut give_up_at = None;
+        let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
         let mut memory_retry = None;
         let mut latest = None;
@@ -164,6 +169,7 @@ impl Dispatch {
         };
         loop {
             let progress_before = progress(&latest);
+            let began = Instant::now();
             let is_memory_retry = memory_retry.is_some();
             let attempt = async {
                 let Some(replay) = &mut replay else {
@@ -181,6 +187,12 @@ impl Dispatch {
             if progress(&latest) > progress_before {
                 give_up_at = None;
                 pause = Duration::ZERO;
+            } else if began.elapsed() > LONG_ATTEMPT
+                && error.state != SqlState::CANNOT_CONNECT_NOW
+                && long_attempts < MOST_LONG_ATTEMPTS
+            {
+                give_up_at = None;
+                long_attempts += 1;
             }
             if !is_repeatable
                 || replay.as_ref().is_some_and(|replay| !replay.is_complete())

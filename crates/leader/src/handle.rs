@@ -23,6 +23,7 @@ use crate::locator::{RETRY_PAUSE, no_leader};
 use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
+use crate::transaction::LONG_WAIT;
 use crate::{CounterOperation, Lease, Locator, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
@@ -82,7 +83,13 @@ impl LeaderHandle {
         let mut give_up_at = None;
         loop {
             let link = self.locator.link().await?;
-            match link.call(request(&link)).await {
+            let asked_at = Instant::now();
+            let answer = link.call(request(&link)).await;
+            // The link has lasted, so the request was waiting its turn, and any fault is a new one.
+            if asked_at.elapsed() > LONG_WAIT {
+                give_up_at = None;
+            }
+            match answer {
                 Ok(reply) => return Ok((reply, link)),
                 Err(error) if !is_transient(&error) => return Err(error.into()),
                 Err(_) if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) => {

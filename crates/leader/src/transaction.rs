@@ -29,7 +29,7 @@ use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 const RESOLUTION_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A request that fails later than this had reached the leader.
-const LONG_WAIT: Duration = Duration::from_secs(5);
+pub(crate) const LONG_WAIT: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts it, and frees its locks.
 pub struct Transaction {
