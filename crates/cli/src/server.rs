@@ -31,6 +31,7 @@ const MOST_SESSION_THREADS: usize = 8;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
 const GATHERING_PATIENCE: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
@@ -117,16 +118,31 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let network = Network::new(credentials.clone());
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
+        let disk_failure = spill_disk_failure(broker.clone());
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_leading(coordinator.clone()));
-        bail!("the coordinator cannot go on: {}", coordinator.failure().await)
+        tokio::select! {
+            failure = coordinator.failure() => bail!("the coordinator cannot go on: {failure}"),
+            failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
+        }
     });
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
+}
+
+/// A coordinator that cannot spill must end its sessions, so that their clients try again on another.
+async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
+    loop {
+        tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+        let broker = broker.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
+            return error;
+        }
+    }
 }
 
 /// A former leader's threads would keep what they cached for its sessions, and so pin the pages around that too.

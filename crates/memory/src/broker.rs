@@ -142,6 +142,11 @@ impl Broker {
         self.registry.lock().ledger.claimed
     }
 
+    /// Fails if the disk has failed a spill since the last call, and now fails a trial write too. May wait for the disk.
+    pub fn check_spill_disk(&self) -> std::io::Result<()> {
+        self.spill_area.check_disk()
+    }
+
     /// The bytes that spill files take on disk.
     pub fn spill_bytes(&self) -> u64 {
         self.spill_area.used()
