@@ -19,6 +19,11 @@ use crate::settings::Medium;
 /// Less than this will not hold one more file of a load.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
 const KEPT_FOR_LOGS_BYTES: u64 = LEAST_FREE_BYTES / 2;
+/// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
+const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
+const SHORT_RECORD_BYTES: u64 = 16 << 10;
+/// Other copies on the same disk find the same room at the same moment, and bitmaps are paged out as well as logged.
+const ROOM_PER_LOGGED_BYTE: u64 = 4;
 const SLOW_FLUSH: Duration = Duration::from_millis(500);
 /// How long a slow flush or a failed write is held against the disk.
 const LATELY: Duration = Duration::from_secs(10);
@@ -131,7 +136,19 @@ impl Disk {
 
 /// Refuses to let a data file in `folder` grow into the room that is kept for logs.
 pub(crate) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
-    if free_bytes(folder)? < bytes + KEPT_FOR_LOGS_BYTES {
+    require_free(folder, bytes + KEPT_FOR_LOGS_BYTES)
+}
+
+/// Refuses to let a write set or a checkpoint take the last of the room that is kept for logs.
+pub(crate) fn check_room_to_log(log: &Path, bytes: u64) -> io::Result<()> {
+    if bytes <= SHORT_RECORD_BYTES {
+        return Ok(());
+    }
+    require_free(log, ROOM_PER_LOGGED_BYTE * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
+}
+
+fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
+    if free_bytes(path)? < bytes {
         return Err(io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device"));
     }
     Ok(())

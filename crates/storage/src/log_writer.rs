@@ -16,20 +16,26 @@ use std::time::{Duration, Instant};
 use model::{CommitNumber, Result, SqlError};
 use tokio::sync::watch;
 
-use crate::Files;
 use crate::log::{End, Record};
 use crate::recovery::Extent;
+use crate::{Files, disk};
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
 /// A checkpoint is flushed in steps of this size, so that writing a long one is not taken for a stuck disk.
 const CHECKPOINT_STEP_BYTES: u64 = 16 << 20;
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
+/// How long a log is not due for a rewrite, after there was no room for one.
+const REWRITE_PUT_OFF_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) enum Work {
     Append(Record),
     /// Replaces the whole log.
     Rewrite(Vec<Record>),
+    /// The same with records that say nothing new, so that it can be left undone.
+    RewriteIfRoom(Vec<Record>),
+    /// A rewrite for which there was no room.
+    PutOff,
 }
 
 struct Job {
@@ -76,7 +82,7 @@ impl LogWriter {
         let (queue, jobs) = mpsc::channel();
         let flushed = (log.inode, log.extent.end);
         let progress = watch::Sender::new(Progress { durable: applied, flushed, ..Progress::default() });
-        let task = LogTask { log, jobs, batch: Vec::new(), progress, files, short_tail_bytes };
+        let task = LogTask { log, jobs, batch: Vec::new(), progress, files, short_tail_bytes, put_off_at: None };
         Ok((LogWriter { queue: Some(queue), thread: None, jobs_queued: 0 }, task))
     }
 
@@ -109,6 +115,7 @@ pub struct LogTask {
     progress: watch::Sender<Progress>,
     files: Arc<Files>,
     short_tail_bytes: u64,
+    put_off_at: Option<Instant>,
 }
 
 impl LogTask {
@@ -138,12 +145,25 @@ impl LogTask {
         }
     }
 
+    /// Each is decided only once. If a batch that is tried again left out a rewrite that it had made, it would append
+    /// what the new log already has.
+    fn decide_on_rewrites(&mut self) {
+        for job in &mut self.batch {
+            let Work::RewriteIfRoom(records) = &mut job.work else { continue };
+            let records = std::mem::take(records);
+            let has_room = self.log.has_room_for(&records);
+            self.put_off_at = (!has_room).then(Instant::now);
+            job.work = if has_room { Work::Rewrite(records) } else { Work::PutOff };
+        }
+    }
+
     fn write_batch(&mut self) -> io::Result<()> {
         debug_assert!(
             self.batch.iter().all(|job| job.applied >= self.progress.borrow().durable),
             "the last durable commit never moves backwards"
         );
         self.progress.send_modify(|progress| progress.busy_since = progress.busy_since.or(Some(Instant::now())));
+        self.decide_on_rewrites();
         let note_step = |bytes| {
             self.progress.send_modify(|progress| {
                 progress.stepped_bytes += bytes;
@@ -157,13 +177,14 @@ impl LogTask {
         }
         let batch = std::mem::take(&mut self.batch);
         let Extent { checkpoint_bytes, end } = self.log.extent;
+        let is_long = end.offset - checkpoint_bytes > checkpoint_bytes.max(self.short_tail_bytes);
         self.progress.send_modify(|progress| {
             *progress = Progress {
                 jobs_flushed: progress.jobs_flushed + batch.len() as u64,
                 durable: batch.last().map_or(progress.durable, |job| job.applied),
                 flushed: (self.log.inode, end),
                 busy_since: None,
-                is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(self.short_tail_bytes),
+                is_due_for_rewrite: is_long && self.put_off_at.is_none_or(|at| at.elapsed() >= REWRITE_PUT_OFF_FOR),
                 stepped_bytes: progress.stepped_bytes,
                 error: None,
             };
@@ -209,15 +230,30 @@ impl OpenLog {
         OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end })
     }
 
+    /// A checkpoint is measured only where there is no room for one as long as the log. Writing it meets any other error.
+    fn has_room_for(&self, checkpoint: &[Record]) -> bool {
+        let is_refused = |bytes| {
+            disk::check_room_to_log(&self.path, bytes).is_err_and(|error| error.kind() == ErrorKind::StorageFull)
+        };
+        if !is_refused(self.extent.end.offset) {
+            return true;
+        }
+        let mut end = End::default();
+        checkpoint.iter().try_for_each(|record| end.write(&mut io::sink(), record)).is_err() || !is_refused(end.offset)
+    }
+
     /// May be tried again after a failure: it then writes everything afresh, and trusts nothing that it wrote before.
     fn write(&mut self, batch: &[Job], files: &Files, note_step: &dyn Fn(u64)) -> io::Result<()> {
         let mut appended = Vec::new();
         for job in batch {
             match &job.work {
                 Work::Append(record) => appended.push(record),
-                Work::Rewrite(records) => {
+                Work::PutOff => {}
+                Work::Rewrite(records) | Work::RewriteIfRoom(records) => {
                     self.check_name()?;
-                    *self = OpenLog::create(&self.path, records, files, note_step)?;
+                    let created = OpenLog::create(&self.path, records, files, note_step);
+                    // A draft that did not fit would keep every byte that the disk had left.
+                    *self = created.inspect_err(|_| drop(fs::remove_file(self.path.with_extension("new"))))?;
                     appended.clear();
                 }
             }

@@ -48,6 +48,8 @@ pub struct Statement {
     purpose: Mutex<Purpose>,
     inline_bytes: Mutex<usize>,
     files_begun: AtomicUsize,
+    /// The size of the bitmaps of the rows that it has deleted.
+    bitmap_bytes: AtomicUsize,
 }
 
 impl Statement {
@@ -57,8 +59,17 @@ impl Statement {
             store.open_transaction(stamp.epoch, own.txn);
             store.with_transaction(stamp.epoch, own, |_, _| Ok(()))?;
         }
-        let (listings, writes, purpose, inline_bytes, files_begun) = Default::default();
-        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose, inline_bytes, files_begun }))
+        let (listings, writes, purpose, inline_bytes, files_begun, bitmap_bytes) = Default::default();
+        Ok(Arc::new(Statement {
+            store: store.clone(),
+            stamp,
+            listings,
+            writes,
+            purpose,
+            inline_bytes,
+            files_begun,
+            bitmap_bytes,
+        }))
     }
 
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
@@ -149,10 +160,12 @@ impl Statement {
             let table = writes.entry(storage).or_default();
             table.read_at = Some(self.stamp.snapshot);
             let id = ids[position as usize];
-            if let Some(earlier) = table.deleted.get(&id) {
-                rows |= &*earlier.load()?;
-            }
+            let earlier = table.deleted.get(&id).map(|rows| rows.load()).transpose()?.unwrap_or_default();
+            rows |= &*earlier;
             rows.optimize();
+            // Bitmaps are paged out long before they are logged, and the room that they take is never given back.
+            let more_bytes = rows.serialized_size().saturating_sub(earlier.serialized_size());
+            self.store.check_room_to_log((self.bitmap_bytes.fetch_add(more_bytes, Relaxed) + more_bytes) as u64)?;
             table.deleted.insert(id, RowSet::placed(rows, self.store.pages()));
         }
         Ok(())

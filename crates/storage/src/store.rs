@@ -179,6 +179,10 @@ impl Store {
         &self.files
     }
 
+    pub(crate) fn check_room_to_log(&self, bytes: u64) -> Result<()> {
+        Ok(crate::disk::check_room_to_log(&self.log_path, bytes)?)
+    }
+
     pub(crate) fn pages(&self) -> &Arc<PageFile> {
         &self.pages
     }
@@ -267,7 +271,7 @@ impl Store {
             conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
-        writes.check_size()?;
+        self.check_room_to_log(writes.check_size()?)?;
         let mut state = self.state.lock();
         if state.tenure != Some(tenure) {
             return Err(primary_changed());
@@ -436,7 +440,7 @@ impl Store {
         }
         if state.refreshed_at.is_none_or(|at| at.elapsed() >= pause) && !self.is_rewriting(&state) {
             state.refreshed_at = Some(Instant::now());
-            state.rewrite_log(self.identity);
+            state.rewrite_log(self.identity, Work::RewriteIfRoom);
         }
     }
 
@@ -478,7 +482,7 @@ impl Store {
             state.logged.manifest = other.manifest;
             state.logged.manifest.reclaim(horizon, &[]);
             (state.sweep, state.last_census) = (0, None);
-            state.rewrite_log(self.identity);
+            state.rewrite_log(self.identity, Work::Rewrite);
         }
     }
 
@@ -513,7 +517,7 @@ impl Store {
         state.footprint = state.count_footprint();
         let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MOST_ROLLED_BACK_BYTES;
         if is_due && !self.is_rewriting(&state) {
-            state.rewrite_log(self.identity);
+            state.rewrite_log(self.identity, Work::RewriteIfRoom);
         }
         Ok(())
     }
@@ -590,7 +594,7 @@ impl Store {
             Err(error) => tracing::error!(%error, "the log is damaged, and will be written again; it cannot be kept"),
         }
         let mut state = self.state.lock();
-        state.rewrite_log(self.identity);
+        state.rewrite_log(self.identity, Work::Rewrite);
         state.log_repair_job = state.last_rewrite_job;
         Ok(())
     }
@@ -696,8 +700,8 @@ impl State {
         self.log.queue(Work::Append(record), self.logged.applied());
     }
 
-    fn rewrite_log(&mut self, identity: Identity) {
-        self.log.queue(Work::Rewrite(self.logged.checkpoint(identity)), self.logged.applied());
+    fn rewrite_log(&mut self, identity: Identity, work: fn(Vec<Record>) -> Work) {
+        self.log.queue(work(self.logged.checkpoint(identity)), self.logged.applied());
         self.last_rewrite_job = self.log.jobs_queued;
         self.rolled_back_bytes = 0;
     }

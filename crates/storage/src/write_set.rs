@@ -174,10 +174,11 @@ pub struct WriteSet {
 
 impl WriteSet {
     /// Fails if the write set is too large to send as one message and hold in memory. The limit allows a few hundred
-    /// million scattered deletes.
-    pub(crate) fn check_size(&self) -> Result<()> {
-        if codec::checked_size(self)? <= LARGEST_WRITE_SET_BYTES {
-            return Ok(());
+    /// million scattered deletes. Returns its size.
+    pub(crate) fn check_size(&self) -> Result<u64> {
+        let bytes = codec::checked_size(self)?;
+        if bytes <= LARGEST_WRITE_SET_BYTES {
+            return Ok(bytes as u64);
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")
             .hint("Split it, or build a new table with CREATE TABLE AS."))
