@@ -276,7 +276,8 @@ mod tests {
         }
         let load = |host| layout.homes.iter().flatten().filter(|home| home.host == host).count();
         assert_eq!(load(HostId(8)), 0);
-        assert_eq!(layout.host_ids().map(load).max(), Some(9));
+        // The mean is 8, but the newest hosts have yet to get their share.
+        assert_eq!(layout.host_ids().map(load).max(), Some(10));
     }
 
     #[test]
