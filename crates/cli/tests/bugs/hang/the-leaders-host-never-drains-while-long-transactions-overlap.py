@@ -1,4 +1,4 @@
-"""Two sessions run transactions of 34 s back to back, half a transaction apart, and the leader's host is drained.
+"""Two sessions run transactions of 50 s back to back, half a transaction apart, and the leader's host is drained.
 The drain should end, with no transaction rolled back. It never did while no pause could last over 30 s.
 Cause: the limit on a pause in crates/coordinator/src/drain.rs.
 """
@@ -19,15 +19,15 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         while not is_over.is_set():
             outcomes.add(rig.attempt(session, "BEGIN"))
             rig.attempt(session, "SELECT count(*) FROM t")
-            is_over.wait(34)
+            is_over.wait(50)
             outcomes.add(rig.attempt(session, "COMMIT"))
 
-    workers = [threading.Thread(target=work, args=(cluster.connect(on=standby), delay)) for delay in (0, 17)]
+    workers = [threading.Thread(target=work, args=(cluster.connect(on=standby), delay)) for delay in (0, 25)]
     for worker in workers:
         worker.start()
     time.sleep(2)
     try:
-        drained = cluster.command("drain", "--host", leader["host"], "--timeout", "240", timeout=300)
+        drained = cluster.command("drain", "--host", leader["host"], "--timeout", "400", timeout=460)
     finally:
         is_over.set()
     for worker in workers:
