@@ -9,6 +9,7 @@ use sql::Parsed;
 
 use crate::evaluator::Evaluator;
 use crate::runtime::Runtime;
+use crate::settings::Settings;
 
 /// What a SQL statement has given.
 #[derive(Default)]
@@ -17,7 +18,7 @@ pub struct Reply {
     pub rows: Option<Rows>,
     /// The rows that it returned or wrote.
     pub count: u64,
-    /// Whether the rows are a RETURNING list.
+    /// Whether the rows are a RETURNING list, or those of a query with a write in its WITH.
     pub is_of_write: bool,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
@@ -25,6 +26,7 @@ pub struct Reply {
 
 pub trait Host: Send {
     fn runtime(&self) -> &Arc<Runtime>;
+    fn settings(&self) -> Settings;
     /// For the catalog and the settings as they are now.
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
@@ -43,6 +45,12 @@ pub trait Host: Send {
     ) -> BoxFuture<'a, Result<Reply>>;
     fn begin_subtransaction(&mut self) -> Result<()>;
     fn end_subtransaction(&mut self, commits: bool);
+    /// How many FOR loops over the rows of a write are running, here or in a caller. None may see its transaction end.
+    /// A host that runs no statement has none.
+    fn loops_over_writes(&self) -> usize {
+        0
+    }
+    fn set_loops_over_writes(&mut self, _: usize) {}
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
     fn notice(&mut self, notice: &SqlError);

@@ -204,7 +204,7 @@ impl Transaction {
         let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let apply = || committed.with(&self.work.catalog);
+        let apply = || committed.with(&crate::role_changes::rebased(&self.work.catalog, committed.roles()));
         // A change of a few bytes may stand for thousands of partitions, which each view has anew.
         let (catalog, catalog_memory) = match self.work.catalog.is_empty() {
             true => (committed, None),
@@ -315,9 +315,10 @@ impl Transaction {
             return Ok(());
         }
         let premises: Vec<_> = self.premises.drain(..).map(|(_, premise)| premise).collect();
-        let guards = self.leader.snapshot().await?.catalog().guards(&self.work.catalog, &premises);
+        let latest = self.leader.snapshot().await?.catalog().clone();
+        let guards = latest.guards(&self.work.catalog, &premises);
         if guards.is_empty() {
-            return Ok(());
+            return latest.check_premises(&self.work.catalog, &premises);
         }
         for (guard, mode) in guards {
             self.writer().await?.lock(guard, mode, None).await?;

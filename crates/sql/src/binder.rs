@@ -92,6 +92,8 @@ pub(crate) struct Binder<'a> {
     pub only_exists: Option<*const ast::Select>,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
+    /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
+    pub shares_volatile_calls: bool,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -105,6 +107,8 @@ pub(crate) struct Binder<'a> {
     pub has_writes_in_with: bool,
     pub earlier_writes: EarlierWrites,
     pub referrers: Vec<Referrers>,
+    /// For each update, the columns of its new rows and of its old.
+    pub updated_rows: Vec<(Vec<Column>, Vec<Column>)>,
     /// Whether the write that is being bound changes one row at most, and has made all of its calls by then.
     pub writes_one_row: bool,
     pub relied_on: Vec<ObjectId>,
@@ -150,6 +154,7 @@ impl<'a> Binder<'a> {
             deferred: HashMap::new(),
             only_exists: None,
             unshared_calls: 0,
+            shares_volatile_calls: false,
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
@@ -159,6 +164,7 @@ impl<'a> Binder<'a> {
             has_writes_in_with: false,
             earlier_writes: EarlierWrites::default(),
             referrers: Vec::new(),
+            updated_rows: Vec::new(),
             writes_one_row: false,
             relied_on: Vec::new(),
             continued_sequence: None,
@@ -232,8 +238,10 @@ impl<'a> Binder<'a> {
                 .map(|ty| ty.copied().unwrap_or(Type::Text))
                 .collect(),
         };
-        // One order for all statements, so that two of them alone cannot deadlock.
-        self.locks.sort_by_key(|(object, mode)| (*object, mode.rank()));
+        // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
+        // locks one only when it draws from it.
+        let catalog = self.environment.catalog();
+        self.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
         self.locks.dedup();
         Ok(Bound {
             statement,
@@ -326,6 +334,7 @@ impl<'a> Binder<'a> {
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::Validate(validation) => self.violations(validation)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,
             Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,
@@ -410,7 +419,7 @@ impl<'a> Binder<'a> {
         let index = usize::from(index.ok_or_else(missing)?);
         let variables = self.calls.variables.clone();
         match self.parameters {
-            _ if index < variables.numbered => self.copy_of(variables.value(index, &[])?),
+            _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) => {
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)

@@ -10,12 +10,16 @@ use model::catalog::{Returns, Routine};
 use model::{SqlError, Type, Value};
 use plan::logical::Query;
 
+use crate::variables::Letters;
+
 /// A routine, with the types that one call of it has chosen.
 #[derive(Clone, Debug)]
 pub struct Callee {
     pub routine: Arc<Routine>,
     /// What `anyelement` stands for.
     pub element: Option<Type>,
+    /// The collation of its arguments.
+    pub letters: Letters,
     /// The columns of its result.
     pub columns: Vec<(String, Type)>,
 }

@@ -1,4 +1,4 @@
-//! Queries that tell whether a DELETE has left rows which refer to the deleted ones.
+//! Queries that tell whether a statement has left rows which refer to the keys that it has removed.
 //!
 //! A foreign key is not enforced, so some rows may have referred to nothing all along. One query therefore lists the values
 //! that refer to nothing now, and another looks for those among the keys that were there before.
@@ -9,7 +9,7 @@ use expr::{Column, CompareOp, Expr};
 use model::catalog::{ForeignKey, ReferentialAction, Table};
 use model::{ColumnNumber, Result, SqlError, Value};
 use plan::Columns;
-use plan::logical::{JoinKind, Logical, Query};
+use plan::logical::{JoinKind, Logical, Query, Recent};
 
 use crate::assertion::{Assertion, scan};
 
@@ -19,11 +19,14 @@ pub struct Orphans {
     pub(crate) child: Arc<Table>,
     pub(crate) parent: Arc<Table>,
     pub(crate) foreign: ForeignKey,
+    pub(crate) refusal: SqlError,
+    /// The statement inserts into `parent` and updates nothing there. A row that refers to such a new row counts too.
+    pub(crate) ignores_new_parents: bool,
 }
 
-/// A DELETE's join to a table that refers to its rows.
+/// A write's join to a table that refers to its rows.
 pub(crate) struct Referrers {
-    /// Whether a deleted row is referred to.
+    /// Whether a deleted or updated row is referred to.
     pub mark: Column,
     pub orphans: Orphans,
 }
@@ -50,14 +53,20 @@ fn read(table: &Arc<Table>, numbers: &[ColumnNumber], columns: &mut Columns) -> 
 }
 
 impl Orphans {
-    /// The distinct values of their foreign key.
-    pub fn query(&self) -> Result<Query> {
+    /// The distinct values of their foreign key. `new_rows` are those that the statement has stored.
+    pub fn query(&self, new_rows: Recent) -> Result<Query> {
         let mut columns = Columns::default();
         let (children, values) = read(&self.child, &self.foreign.columns, &mut columns)?;
         let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
         let are_present =
             Expr::all(values.iter().map(|value| Expr::Not(Expr::IsNull(Box::new((*value).into())).into())).collect());
-        let orphans = children.filter(are_present).join(JoinKind::Anti, parents, all_equal(&values, &keys)?);
+        let mut older = parents;
+        if self.ignores_new_parents {
+            let (new, row) = scan(&self.parent, &self.parent.columns, Some(new_rows), None, &mut columns)?;
+            let new_keys = pick(&self.parent, &row, &self.foreign.referenced);
+            older = older.join(JoinKind::Anti, new, all_equal(&keys, &new_keys)?);
+        }
+        let orphans = children.filter(are_present).join(JoinKind::Anti, older, all_equal(&values, &keys)?);
         let copies: Vec<_> = values.iter().map(|value| (columns.add_like(*value), Expr::Column(*value))).collect();
         let values: Vec<_> = copies.iter().map(|(copy, _)| *copy).collect();
         let mut root = orphans.project(copies);
@@ -77,7 +86,6 @@ impl Orphans {
         let listed = Logical::Values { rows: rows.into_iter().map(literals).collect(), columns: values.clone() };
         let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
         let found = parents.join(JoinKind::Semi, listed, all_equal(&keys, &values)?);
-        let error = refusal(&self.child, &self.foreign, "DELETE", self.foreign.options.on_delete);
-        Ok(Assertion::empty(found, columns, error))
+        Ok(Assertion::empty(found, columns, self.refusal.clone()))
     }
 }

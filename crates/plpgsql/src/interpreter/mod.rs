@@ -36,8 +36,6 @@ struct Interpreter<'a> {
     /// The errors whose handlers are running, outermost first.
     handling: Vec<Exception>,
     subtransactions_begun: u64,
-    /// How many FOR loops over the rows of a write are running.
-    loops_over_writes: usize,
     /// Why RETURN's value could not be cast. As in PostgreSQL, the routine's own handlers do not see that.
     failed_return: Option<SqlError>,
 }
@@ -63,7 +61,8 @@ pub fn call<'a>(
     on_a_deep_stack(host.runtime().memory.clone(), async move {
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
-        let variables = Arc::new(Variables { on_conflict: compiled.program.on_conflict, ..Variables::default() });
+        let on_conflict = compiled.program.on_conflict.unwrap_or_else(|| host.settings().on_conflict);
+        let variables = Arc::new(Variables { on_conflict, letters: callee.letters, ..Variables::default() });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
         let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
         let mut interpreter = Interpreter {
@@ -75,7 +74,6 @@ pub fn call<'a>(
             row_count: 0,
             handling: Vec::new(),
             subtransactions_begun: 0,
-            loops_over_writes: 0,
             failed_return: None,
         };
         if !(routine.is_strict && arguments.iter().any(Value::is_null)) {
@@ -213,6 +211,12 @@ impl Interpreter<'_> {
     }
 
     async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
+        if self.frame.fields_wanted(targets).is_some_and(|wanted| wanted != row.len())
+            && self.host.settings().counts_targets
+        {
+            let message = "number of source and target fields in assignment does not match";
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         let evaluator = self.evaluator().await?;
         evaluator.guarded(|context| self.frame.assign_row(targets, row, context))
     }

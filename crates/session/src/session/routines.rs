@@ -49,6 +49,7 @@ pub(super) struct Scope {
     /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
     half_written: Vec<ObjectId>,
     may_end_transaction: bool,
+    loops_over_writes: usize,
     pub has_owners_rights: bool,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
     pub is_restricted: bool,
@@ -341,7 +342,7 @@ impl Session {
         let reply = reply.inspect_err(|_| self.fail_fetch())?;
         self.note_delivered();
         self.adopt_assignments().await?;
-        Ok(reply)
+        Ok(Reply { is_of_write: reply.is_of_write || parsed.has_write_in_with(), ..reply })
     }
 
     async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
@@ -380,6 +381,10 @@ struct SessionHost<'a> {
 impl Host for SessionHost<'_> {
     fn runtime(&self) -> &Arc<Runtime> {
         &self.session.routines.runtime
+    }
+
+    fn settings(&self) -> plpgsql::Settings {
+        self.session.settings.of_plpgsql()
     }
 
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {
@@ -447,6 +452,14 @@ impl Host for SessionHost<'_> {
             self.session.roll_back_to(position);
         }
         self.session.open_transaction().release(position);
+    }
+
+    fn loops_over_writes(&self) -> usize {
+        self.session.routines.scope.loops_over_writes
+    }
+
+    fn set_loops_over_writes(&mut self, loops: usize) {
+        self.session.routines.scope.loops_over_writes = loops;
     }
 
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>> {

@@ -13,7 +13,7 @@ use crate::invocation::Callee;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
-use crate::variables::DeclaredType;
+use crate::variables::{DeclaredType, Letters};
 
 pub(super) enum Resolved {
     BuiltIn(Expr),
@@ -79,7 +79,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
         Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
         Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
     };
-    Ok(Callee { routine: routine.clone(), element, columns })
+    Ok(Callee { routine: routine.clone(), element, letters: Letters::Default, columns })
 }
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
@@ -182,8 +182,21 @@ fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type>
     }
 }
 
+/// Whether PostgreSQL's function is polymorphic for these arguments, so that a user's for just their types comes first.
+fn takes_any_type(name: &str, types: &[Type]) -> bool {
+    match name {
+        "concat" | "concat_ws" | "to_json" | "to_jsonb" | "cardinality" | "num_nulls" | "num_nonnulls" => true,
+        "format" => types.len() > 1,
+        "quote_literal" | "quote_nullable" => types != [Type::Text],
+        _ => name.starts_with("array_") || name.starts_with("json_build_") || name.starts_with("jsonb_build_"),
+    }
+}
+
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
 fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
+    if !types.is_empty() && candidate.exact_matches(types) == types.len() && takes_any_type(name, types) {
+        return Ok(true);
+    }
     let taken = built_in_parameters(built_in, name, types);
     let is_hidden = (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
     if is_hidden {
@@ -292,7 +305,8 @@ impl Binder<'_> {
                 arguments.push(value);
             }
         }
-        let callee = callee_of(&self.catalog, routine, *element)?;
+        let letters = self.letter_cases.of_all(arguments.iter());
+        let callee = Callee { letters, ..callee_of(&self.catalog, routine, *element)? };
         Ok(Call { callee, arguments, is_made_once: false, output_arguments })
     }
 }
