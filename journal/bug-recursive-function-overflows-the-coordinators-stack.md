@@ -10,3 +10,5 @@ A first attempt left 24 MiB, which an unoptimised build overran in parsing a dee
 Tests: the reproduction, and `memory_cap::endless_recursion_fails_however_deep_each_call_stands`.
 Cost: a routine that waits while more than 4 MiB deep faults its stack in again each time. Endless recursion through EXECUTE in 60 nested
 blocks took 16 s to fail, where it took 3, in unequal builds.
+An independent review measured about 80 kB for each call that runs a query, at opt-level 1, so this begins some 50 calls deep. In an
+unoptimised build, where it begins at 10, such a recursion took 0.9 s for 20 calls, 4.7 s for 50 and 14 s for 90: it grows with the square.

@@ -85,6 +85,10 @@ impl Conversation {
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         while let Some(received) = self.next_message().await? {
+            // The rest of a COPY that has already failed gets no answer, even if there was no room to read it.
+            if matches!(received.kind, b'd' | b'c' | b'f') {
+                continue;
+            }
             let admitted = self.wait_out_pause().await;
             let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
             if self.is_skipping_to_sync && received.kind != b'S' {
@@ -171,8 +175,6 @@ impl Conversation {
             }
             Request::Flush(_) => self.wire.outgoing.flush().await?,
             Request::Sync(_) => self.session.sync().await?,
-            // The rest of a COPY that has already failed.
-            Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
             _ => return Err(protocol_violation("unexpected message")),
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What one session makes of its routines and definitions stays within the coordinator's cap.
 
-use testbed::Cluster;
+use testbed::{Cluster, Reply, Wire};
 
 use crate::LEDGERLINE;
 
@@ -40,4 +40,27 @@ async fn copies_of_a_long_variable_are_refused() {
         assert_eq!(session.error(&block).await, "53200: out of memory");
     }
     assert_eq!(session.value("SELECT 1").await, "1");
+}
+
+#[tokio::test]
+async fn the_rest_of_a_copy_that_was_refused_gets_no_answer() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    // The session holds all that it may, in the names of empty statements.
+    let mut names = 0..;
+    for length in [8 << 20, 1 << 20, 64 << 10] {
+        for name in names.by_ref() {
+            wire.send('P', format!("{name}{}\0\0\0\0", "x".repeat(length)).as_bytes()).await;
+            wire.send('S', b"").await;
+            if let Reply::Error { code, .. } = &wire.until_ready().await[0] {
+                assert_eq!(code, "53200");
+                break;
+            }
+        }
+    }
+    wire.send('d', &vec![b'x'; 4 << 20]).await;
+    wire.send('c', b"").await;
+    wire.send('S', b"").await;
+    assert_eq!(wire.until_ready().await, [Reply::Other('Z', b"I".to_vec())]);
+    assert_eq!(wire.query("DEALLOCATE ALL").await[0], Reply::Complete("DEALLOCATE ALL".to_owned()));
 }
