@@ -183,15 +183,20 @@ impl Transaction {
     }
 
     pub(crate) async fn view(&self) -> Result<ReadView> {
-        self.view_at(self.snapshot.as_ref()).await
+        self.view_with(&self.work).await
     }
 
     /// All that has been committed, whatever the isolation level, and the transaction's own work.
     pub(crate) async fn latest_view(&self) -> Result<ReadView> {
-        self.view_at(None).await
+        self.view_at(None, &self.work).await
     }
 
-    async fn view_at(&self, fixed: Option<&Snapshot>) -> Result<ReadView> {
+    /// A new view, without what the transaction has done since this was its work.
+    pub(crate) async fn view_with(&self, work: &Arc<Work>) -> Result<ReadView> {
+        self.view_at(self.snapshot.as_ref(), work).await
+    }
+
+    async fn view_at(&self, fixed: Option<&Snapshot>, work: &Arc<Work>) -> Result<ReadView> {
         let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
@@ -204,9 +209,9 @@ impl Transaction {
         let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
         let snapshot = fixed.cloned().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let apply = || committed.with(&crate::role_changes::rebased(&self.work.catalog, committed.roles()));
+        let apply = || committed.with(&crate::role_changes::rebased(&work.catalog, committed.roles()));
         // A change of a few bytes may stand for thousands of partitions, which each view has anew.
-        let (catalog, catalog_memory) = match self.work.catalog.is_empty() {
+        let (catalog, catalog_memory) = match work.catalog.is_empty() {
             true => (committed, None),
             false => self.memory.reservation().weigh(apply).map(|(catalog, it)| (catalog, Some(Arc::new(it))))?,
         };
@@ -218,7 +223,7 @@ impl Transaction {
             catalog,
             catalog_memory,
             drift,
-            work: self.work.clone(),
+            work: work.clone(),
             txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,
