@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use executor::{Checkpoints, Tuning};
 use expr::Expr;
+use expr::system::FunctionId;
 use leader::ReadPreference;
 use memory::{Account, Reservation};
 use model::catalog::Table;
@@ -40,6 +41,9 @@ use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::sequences::SequenceUser;
 use crate::status::QueryRecord;
+
+/// Lost connections, conflicts, lack of resources, cancellations, and faults of a disk or of the program.
+const SQLSTATE_CLASSES_OF_CLUSTER: [&str; 8] = ["08", "40", "53", "54", "55", "57", "58", "XX"];
 
 /// Failover is promised within a minute.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
@@ -137,7 +141,10 @@ impl Dispatch {
     /// Running a write again is safe: each attempt has its own statement number, and a failed one's is never recorded.
     /// A COPY has no subqueries, so no client's data is needed twice.
     fn may_be_needless(&self, error: &SqlError) -> bool {
-        error.state.is_caused_by_data() && planner::may_fail_needlessly(&self.query.root, &self.context.rules)
+        // A user's function may raise any SQLSTATE.
+        let is_of_cluster = SQLSTATE_CLASSES_OF_CLUSTER.iter().any(|class| error.state.as_str().starts_with(class));
+        let may_be_of_row = error.state.is_caused_by_data() || !is_of_cluster && calls_routine(&self.query.root);
+        may_be_of_row && planner::may_fail_needlessly(&self.query.root, &self.context.rules)
     }
 
     async fn run_with_retries(
@@ -425,4 +432,14 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
         tables.insert(scan.table.id, &scan.table);
     }
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
+}
+
+fn calls_routine(root: &Logical) -> bool {
+    let mut found = false;
+    let mut note = |part: &Expr| {
+        found |= matches!(part, Expr::SystemFunctionCall { function, .. }
+            if matches!(function.id, FunctionId::ROUTINE | FunctionId::FAILURE));
+    };
+    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    found
 }

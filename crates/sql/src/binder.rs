@@ -134,7 +134,7 @@ pub(crate) struct Binder<'a> {
     pub prepared_literals: PreparedLiterals,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
-    locks: Vec<(ObjectId, LockMode)>,
+    pub locks: Vec<(ObjectId, LockMode)>,
     notices: Vec<SqlError>,
     depth: usize,
     joins: usize,

@@ -427,7 +427,8 @@ impl Binder<'_> {
             for position in 0..end {
                 let written = written.get(&position).copied().unwrap_or(&ast::Expr::Default);
                 let value = binder.inserted_value(table, position, columns.overriding, written)?;
-                let is_drawn = *written == ast::Expr::Default && value.moves_sequence();
+                let is_identity = table.identity(table.columns[position].number).is_some();
+                let is_drawn = *written == ast::Expr::Default && (is_identity || value.moves_sequence());
                 bound.insert(position, if is_drawn { binder.as_earlier_effect(value)? } else { value });
             }
             Ok(bound)

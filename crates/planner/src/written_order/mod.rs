@@ -24,11 +24,13 @@ use plan::{Columns, RowOrder, RowOrders};
 
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
-use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size};
+use crate::scalar::{as_literal, columns_of, draws_from_sequence, is_swayed_by_order, size};
 use crate::subquery_joins::{correlated_columns, joins_subquery};
 
 /// A VALUES list of so few rows draws from a sequence in order without a sort.
 const MOST_UNSORTED_VALUES: usize = 1000;
+/// A longer series draws from a sequence as its rows come.
+const LONGEST_SORTED_SERIES: u128 = 999_999_999;
 /// Nested projections could otherwise double a condition at each level.
 const LARGEST_COPIED_CONDITION: usize = 1000;
 
@@ -95,7 +97,16 @@ fn may_be_shuffled(node: &Logical) -> bool {
         Logical::Values { rows, .. } => rows.len() > MOST_UNSORTED_VALUES,
         _ => matches!(it, Logical::Series { .. } | Logical::Join { .. } | Logical::CteScan { .. }),
     };
-    contains(node, &is_shared) && !has_recursion(node)
+    contains(node, &is_shared) && !has_recursion(node) && !contains(node, &is_endless_series)
+}
+
+/// Whether it is so long that only its first rows can be meant, for a limit or a cursor to take.
+fn is_endless_series(node: &Logical) -> bool {
+    let Logical::Series { series, .. } = node else { return false };
+    let integer = |bound: &Expr| as_literal(bound).filter(|_| bound.ty().is_integer())?.as_int();
+    let steps =
+        || integer(&series.stop)?.abs_diff(integer(&series.start)?).checked_div(integer(&series.step)?.unsigned_abs());
+    steps().is_some_and(|steps| steps >= LONGEST_SORTED_SERIES)
 }
 
 /// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end. Only the rows that meet
@@ -106,7 +117,7 @@ fn limit_recursions(node: &mut Logical, rows: u64, mut condition: Expr) {
     }
     match node {
         Logical::Filter { input, predicate } => {
-            limit_recursions(input, rows, Expr::all(vec![condition, predicate.clone()]));
+            limit_recursions(input, rows, Expr::all(vec![predicate.clone(), condition]));
         }
         Logical::Project { input, exprs } => {
             condition.replace(&mut |part| Some(exprs.iter().find(|it| part.as_column() == Some(it.0))?.1.clone()));

@@ -24,6 +24,28 @@ UPDATE r SET id = id WHERE EXISTS (SELECT FROM (SELECT * FROM i ORDER BY random(
 SELECT count(*) BETWEEN 1 AND 99 FROM alike WHERE EXISTS (SELECT FROM i WHERE i.id = alike.k AND fresh(i.id) < '8');
 SELECT count(*) FROM o WHERE k IN (SELECT same(k) FROM i WHERE i.id < o.id GROUP BY same(k));
 
+-- So may one that raises errors, calls another like it, or has a statement's name in its text.
+CREATE FUNCTION checked(n int) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN IF n < 0 THEN RAISE EXCEPTION 'cannot close %', n; END IF; RETURN same(n); END $$;
+UPDATE r SET id = id WHERE EXISTS (SELECT FROM i WHERE i.k = r.k AND checked(i.id) > 2);
+UPDATE r SET id = id WHERE k = (SELECT checked(k) FROM i WHERE i.id = r.id);
+UPDATE r SET id = id WHERE k = (SELECT checked(-i.id) FROM i WHERE i.id = r.id + 100);
+
+-- A function's error shows for just the rows that reach it.
+SELECT (SELECT checked(-i.id) FROM i WHERE i.id = o.id + 100) FROM o;
+SELECT (SELECT count(*) FROM (SELECT checked(-id) FROM i) q);
+SELECT (SELECT checked(-i.id) FROM i WHERE i.id = o.id) FROM o;
+CREATE FUNCTION no_return(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n < 4 THEN RETURN n; END IF; END';
+SELECT id, (SELECT sum(no_return(i.id)) FROM i WHERE i.id = o.k) FROM o;
+
+-- A function draws if what it calls or reads does.
+CREATE FUNCTION called_stable() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN gen_random_uuid(); END';
+CREATE FUNCTION by_call(n int) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN called_stable(); END';
+CREATE VIEW token AS SELECT gen_random_uuid() AS u;
+CREATE FUNCTION by_view(n int) RETURNS text LANGUAGE plpgsql AS 'DECLARE t text; BEGIN SELECT u INTO t FROM token; RETURN t; END';
+SELECT count(DISTINCT (SELECT by_call(i.id) FROM i WHERE i.id = o.k)) FROM o;
+SELECT count(DISTINCT (SELECT by_view(i.id) FROM i WHERE i.id = o.k)) FROM o;
+
 -- An outer filter does not come between a limit and its calls.
 SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id LIMIT 5) q WHERE id > 3;
 SELECT nextval('s');
@@ -53,6 +75,9 @@ CREATE TABLE d (a bigint DEFAULT nextval('s'), b bigint, c bigint DEFAULT nextva
 INSERT INTO d (b, d) VALUES (draw(), draw()) RETURNING *;
 INSERT INTO d VALUES (DEFAULT, draw()) RETURNING *;
 INSERT INTO d (d, c, b) VALUES (draw(), DEFAULT, draw()) RETURNING *;
+CREATE TABLE e (id int GENERATED ALWAYS AS IDENTITY, parent int);
+CREATE FUNCTION new_parent() RETURNS int LANGUAGE sql AS 'INSERT INTO e DEFAULT VALUES RETURNING id';
+INSERT INTO e (parent) VALUES (new_parent()) RETURNING *;
 
 -- Only a rule spares these calls.
 SET ledgerline.disabled_rules = '';

@@ -96,6 +96,10 @@ INSERT INTO numbered (x) SELECT g FROM generate_series(30001, 330000) g LIMIT 10
 SELECT count(*) FROM numbered WHERE n <> x;
 SELECT g, row_number() OVER () FROM generate_series(-2000000000, 2000000000, (SELECT 200000000 * max(k) FROM o)) g ORDER BY 1;
 
+-- One that is too long to sort gives a limit its first rows.
+CREATE SEQUENCE for_endless;
+SELECT count(*) FROM (SELECT * FROM (SELECT nextval('for_endless'), x FROM (SELECT generate_series(1, 100000000000) x) g) q LIMIT 3) first_rows;
+
 -- The first side of a join keeps its order.
 ANALYZE o;
 SELECT id, doc::text FROM largest JOIN o USING (k) LIMIT 3;
@@ -106,6 +110,9 @@ WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless)
 SELECT count(*) FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM endless) both_parts LIMIT 8) first_rows;
 WITH RECURSIVE endless (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless)
 SELECT count(*), min(k) FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM endless) both_parts WHERE k % 5 = 0 LIMIT 8) first_rows;
+-- Its inner filter still protects the outer one.
+WITH RECURSIVE few (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM few WHERE n < 9)
+SELECT * FROM (SELECT * FROM ((SELECT k FROM o ORDER BY k) UNION ALL SELECT n FROM few) both_parts WHERE k <> 0) nonzero WHERE 10 / k > 1 LIMIT 8;
 
 -- Frames that exclude peers.
 SELECT sum(f::bigint * id), sum(l::bigint * id), sum(third::bigint * id), sum(s::bigint * id) FROM (
