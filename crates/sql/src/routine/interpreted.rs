@@ -21,6 +21,11 @@ use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
 
+/// The first words of the statements that do more than compute, read or raise.
+const STATEMENTS_WITH_EFFECTS: &str = "alter analyze call close cluster comment commit copy create deallocate \
+    delete discard do drop execute fetch grant insert listen lock merge notify open perform prepare \
+    reassign refresh reindex reset revoke rollback set truncate unlisten update vacuum";
+
 /// The levels of RAISE that let a function go on.
 const NOTICE_LEVELS: [&str; 5] = ["debug", "log", "info", "notice", "warning"];
 
@@ -80,7 +85,6 @@ impl Binder<'_> {
             return true;
         }
         // One that may raise an error is called for just PostgreSQL's rows, unless that would have the statement refused.
-        // Other statements are not looked for, since a call for each row can run none.
         let errors_count = !self.chooses_replicated_rows();
         let mut words = HashSet::new();
         let mut pending = vec![routine];
@@ -114,11 +118,12 @@ impl Binder<'_> {
             && self.locks.iter().any(|(id, mode)| *mode == LockMode::Modify && is_replicated(*id))
     }
 
-    /// Whether a word may name a volatile built-in function, or a volatile routine whose defaults could call one.
+    /// Whether a word may name an effect, a volatile built-in function, or a volatile routine whose defaults could call one.
     fn may_name_volatile(&self, word: &str) -> bool {
         let system = self.environment.context().system.as_ref();
         let has_default = |routine: &Routine| routine.parameters.iter().any(|it| it.default.is_some());
-        uses_session_state(word)
+        STATEMENTS_WITH_EFFECTS.split_whitespace().any(|statement| statement == word)
+            || uses_session_state(word)
             || Expr::Call { name: word.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
             || system.is_some_and(|system| system.overloads(word).iter().any(|(_, it)| it.is_volatile))
             || self.catalog.routines_named(word).any(|it| it.volatility == Volatility::Volatile && has_default(it))

@@ -24,9 +24,9 @@ UPDATE r SET id = id WHERE EXISTS (SELECT FROM (SELECT * FROM i ORDER BY random(
 SELECT count(*) BETWEEN 1 AND 99 FROM alike WHERE EXISTS (SELECT FROM i WHERE i.id = alike.k AND fresh(i.id) < '8');
 SELECT count(*) FROM o WHERE k IN (SELECT same(k) FROM i WHERE i.id < o.id GROUP BY same(k));
 
--- So may one that raises errors, calls another like it, or has a statement's name in its text.
+-- So may one that raises errors, or calls another like it.
 CREATE FUNCTION checked(n int) RETURNS bigint LANGUAGE plpgsql AS $$
-BEGIN IF n < 0 THEN RAISE EXCEPTION 'cannot close %', n; END IF; RETURN same(n); END $$;
+BEGIN IF n < 0 THEN RAISE EXCEPTION '% is negative', n; END IF; RETURN same(n); END $$;
 UPDATE r SET id = id WHERE EXISTS (SELECT FROM i WHERE i.k = r.k AND checked(i.id) > 2);
 UPDATE r SET id = id WHERE k = (SELECT checked(k) FROM i WHERE i.id = r.id);
 UPDATE r SET id = id WHERE k = (SELECT checked(-i.id) FROM i WHERE i.id = r.id + 100);
@@ -45,6 +45,11 @@ CREATE VIEW token AS SELECT gen_random_uuid() AS u;
 CREATE FUNCTION by_view(n int) RETURNS text LANGUAGE plpgsql AS 'DECLARE t text; BEGIN SELECT u INTO t FROM token; RETURN t; END';
 SELECT count(DISTINCT (SELECT by_call(i.id) FROM i WHERE i.id = o.k)) FROM o;
 SELECT count(DISTINCT (SELECT by_view(i.id) FROM i WHERE i.id = o.k)) FROM o;
+CREATE TABLE noted (n int);
+CREATE FUNCTION note() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted VALUES (1); RETURN 1; END';
+CREATE FUNCTION by_note() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN note(); END';
+SELECT count(*) FROM (SELECT (SELECT by_note())) q;
+SELECT count(*) FROM noted;
 
 -- An outer filter does not come between a limit and its calls.
 SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id LIMIT 5) q WHERE id > 3;
