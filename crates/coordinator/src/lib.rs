@@ -33,6 +33,7 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
+mod later_fields;
 mod layout;
 mod leader;
 mod leadership;
@@ -51,6 +52,7 @@ pub use clients::ClientLease;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
 };
+pub use compaction::Caller;
 pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
 pub use layout::GetLayout;

@@ -25,6 +25,18 @@ impl Catalog {
     }
 }
 
+impl CatalogChange {
+    /// Whether it stores something that the first build of format version 2 would skip, and that no coordinator may lack.
+    pub fn has_later_fields(&self) -> bool {
+        match self {
+            // A load must not fail for its new log's sake. Without the mark, a log still follows its table by name.
+            CatalogChange::Create(Relation::Table(table), _) if table.log_of.is_some() => false,
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => *new != new.without_later_fields(),
+            _ => false,
+        }
+    }
+}
+
 impl Relation {
     /// The routines that every build knows it to call. A partition's own defaults are left to the session's premises.
     pub(super) fn routines_known_to_all(&self) -> impl Iterator<Item = ObjectId> {
@@ -40,6 +52,9 @@ impl Relation {
                 let table = Arc::make_mut(table);
                 strip_checks(&mut table.checks);
                 table.materialized.iter_mut().for_each(|materialized| materialized.query.keyed_tables.clear());
+                table.log_of = None;
+                let rejects = table.external.iter_mut().flat_map(|external| &mut external.rejects);
+                rejects.for_each(|rejects| rejects.label = None);
                 for foreign in &mut table.foreign_keys {
                     foreign.set_on_delete.clear();
                     foreign.is_unvalidated = false;
@@ -67,6 +82,13 @@ mod tests {
         let query = Definition { keyed_tables: keyed_tables.to_vec(), ..Definition::default() };
         let name = QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: name.to_owned() };
         Relation::View(Arc::new(View { id: ObjectId(20), name, columns: Vec::new(), query }))
+    }
+
+    #[test]
+    fn only_a_change_that_stores_a_later_field_needs_every_coordinator_to_know_it() {
+        let replace = |old, new| CatalogChange::Replace { old, new };
+        assert!(replace(view("a", &[]), view("a", &[ObjectId(19)])).has_later_fields());
+        assert!(!replace(view("a", &[ObjectId(19)]), view("a", &[])).has_later_fields());
     }
 
     #[test]
