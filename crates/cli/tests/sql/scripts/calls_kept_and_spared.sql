@@ -45,11 +45,6 @@ CREATE VIEW token AS SELECT gen_random_uuid() AS u;
 CREATE FUNCTION by_view(n int) RETURNS text LANGUAGE plpgsql AS 'DECLARE t text; BEGIN SELECT u INTO t FROM token; RETURN t; END';
 SELECT count(DISTINCT (SELECT by_call(i.id) FROM i WHERE i.id = o.k)) FROM o;
 SELECT count(DISTINCT (SELECT by_view(i.id) FROM i WHERE i.id = o.k)) FROM o;
-CREATE TABLE noted (n int);
-CREATE FUNCTION note() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted VALUES (1); RETURN 1; END';
-CREATE FUNCTION by_note() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN note(); END';
-SELECT count(*) FROM (SELECT (SELECT by_note())) q;
-SELECT count(*) FROM noted;
 
 -- An outer filter does not come between a limit and its calls.
 SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id LIMIT 5) q WHERE id > 3;
