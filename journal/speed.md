@@ -434,3 +434,18 @@ set too low, and the third round was skipped. DuckDB had not reported by then. L
 ```sh
 both wide 3000000 188 5 5
 ```
+
+## What mending the bugs cost
+
+4394755c has most of the fixes of the `bug-` entries. Three alternating runs of each, on a machine of 32 cores that ran nothing else, with every answer checked:
+
+```sh
+bench/benchmarks/close.py --workload bench/workloads/WORKLOAD --rows 50000000 --via sql --seed 171 --draw 771 --decks 20
+```
+
+| Queries an hour | 220bd883 | 4394755c | Ratio of medians |
+| --- | --- | --- | ---: |
+| kestrel | 597,604 / 660,715 / 679,420 | 609,330 / 642,682 / 655,664 | 0.97 |
+| scattered | 473,426 / 488,224 / 518,415 | 503,436 / 512,903 / 504,051 | 1.03 |
+
+Both medians lie inside 220bd883's range. The queries ran for only 11 to 15 s, so a cost of a few percent could hide there. The close has no sorted INSERT, function or DDL, whose costs are in their entries and were not timed.
