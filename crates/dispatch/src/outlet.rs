@@ -155,13 +155,19 @@ impl Outlet {
     fn accept(&self, backlog: &mut Backlog, batch: Batch) -> Result<()> {
         if let Some(Err(error)) = backlog.sent.as_mut().map(|sent| sent.add(&batch)) {
             tracing::warn!(%error, "a result goes on, but cannot be resumed after a failure");
-            backlog.sent = None;
-            self.can_resume.store(false, Relaxed);
+            self.forbid_resuming(backlog);
         }
         if self.is_used() || backlog.is_rehearsing {
             self.rows_accepted.fetch_add(batch.rows() as u64, Relaxed);
         }
-        backlog.spool.push(Batch::new(batch.columns()[..self.width].to_vec(), batch.rows()))
+        let pushed = backlog.spool.push(Batch::new(batch.columns()[..self.width].to_vec(), batch.rows()));
+        // The batch counts as sent, so another attempt would leave it out.
+        pushed.inspect_err(|_| self.forbid_resuming(backlog))
+    }
+
+    fn forbid_resuming(&self, backlog: &mut Backlog) {
+        backlog.sent = None;
+        self.can_resume.store(false, Relaxed);
     }
 
     pub(crate) async fn drain(&self) {
@@ -170,5 +176,29 @@ impl Outlet {
         while let Some(piece) = backlog.spool.pop() {
             let _ = self.pieces.send(piece).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use memory::{Broker, OVERSIZE_BYTES};
+    use model::{Type, Value};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_result_is_not_resumed_once_its_spool_has_failed_to_take_a_batch() {
+        let memory = Broker::unguarded(1 << 30, "/dev/null/no-such-folder".into()).account(1 << 30, false);
+        let (pieces, _client) = mpsc::channel(1);
+        let outlet = Outlet::new(pieces, 1, &memory);
+        outlet.prepare(Some(&[]), false).await;
+        let backlog = &mut *outlet.backlog.lock().await;
+        let row = |bytes| Batch::from_rows(&[Type::Text.layout()], &[vec![Value::Text("x".repeat(bytes))]]);
+        // Only the spool lacks a disk. It turns to that for the long row.
+        backlog.sent = Some(SentRows::new(Vec::new(), &Account::standalone(1 << 30), false));
+        outlet.accept(backlog, row(1)).unwrap();
+        assert!(outlet.can_resume());
+        outlet.accept(backlog, row(OVERSIZE_BYTES + 1)).unwrap_err();
+        assert!(!outlet.can_resume());
     }
 }
