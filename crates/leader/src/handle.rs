@@ -28,6 +28,8 @@ use crate::{CounterOperation, Lease, Locator, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
+/// A request may itself be what makes its long tries fail, as a VACUUM can, so only this many begin that time afresh.
+const MOST_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
 const LOG_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a client waits for the leader to hear of a rollback, which it will in any case.
@@ -77,24 +79,34 @@ pub struct Admitted {
     _lease: Lease,
 }
 
+/// The time in which a request that fails is made again.
+#[derive(Default)]
+struct RetryPeriod {
+    ends_at: Option<Instant>,
+    renewals: u32,
+}
+
+impl RetryPeriod {
+    fn allows_another_try(&mut self, asked_at: Instant, failed_at: Instant) -> bool {
+        // The link has lasted, so the request was waiting its turn, and this is a new fault.
+        if failed_at - asked_at > LONG_WAIT && self.renewals < MOST_RENEWALS && self.ends_at.take().is_some() {
+            self.renewals += 1;
+        }
+        failed_at <= *self.ends_at.get_or_insert(failed_at + RETRY_FOR)
+    }
+}
+
 impl LeaderHandle {
     /// Makes a request, again if need be, until some leader answers it.
     pub(crate) async fn ask<R: Request>(&self, mut request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
-        let mut give_up_at = None;
+        let mut period = RetryPeriod::default();
         loop {
             let link = self.locator.link().await?;
             let asked_at = Instant::now();
-            let answer = link.call(request(&link)).await;
-            // The link has lasted, so the request was waiting its turn, and any fault is a new one.
-            if asked_at.elapsed() > LONG_WAIT {
-                give_up_at = None;
-            }
-            match answer {
+            match link.call(request(&link)).await {
                 Ok(reply) => return Ok((reply, link)),
                 Err(error) if !is_transient(&error) => return Err(error.into()),
-                Err(_) if Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) => {
-                    return Err(no_leader());
-                }
+                Err(_) if !period.allows_another_try(asked_at, Instant::now()) => return Err(no_leader()),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
@@ -322,5 +334,23 @@ impl LeaderHandle {
 
     pub fn history(&self) -> History {
         self.log.history()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often a request is made if each try fails after so long.
+    fn tries(length: Duration) -> Option<u32> {
+        let start = Instant::now();
+        let mut period = RetryPeriod::default();
+        (1..1000).find(|&n| !period.allows_another_try(start + (n - 1) * length, start + n * length))
+    }
+
+    #[test]
+    fn a_long_try_begins_the_retries_afresh_but_not_for_ever() {
+        assert_eq!(tries(Duration::from_secs(1)), Some(27));
+        assert_eq!(tries(Duration::from_secs(60)), Some(MOST_RENEWALS + 2));
     }
 }
