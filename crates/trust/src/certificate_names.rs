@@ -17,6 +17,11 @@ pub(crate) fn names_in(certificate: &[u8]) -> Option<Vec<String>> {
     Some(elements(first_in(value)?).filter_map(as_text).collect())
 }
 
+/// An address can be spelled in many ways, and the case of a DNS name means nothing.
+pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
+    one.eq_ignore_ascii_case(other) || one.parse::<IpAddr>().is_ok_and(|address| other.parse() == Ok(address))
+}
+
 fn as_text((tag, name): (u8, &[u8])) -> Option<String> {
     match (tag, name.len()) {
         (DNS_NAME_TAG, _) => String::from_utf8(name.to_vec()).ok(),
@@ -49,6 +54,12 @@ mod tests {
 
     use super::*;
     use crate::tls::Identity;
+
+    #[test]
+    fn a_name_is_the_same_however_it_is_spelled() {
+        assert!(is_same_name("fd00::4", "fd00:0:0:0:0:0:0:4") && is_same_name("a.example", "A.Example"));
+        assert!(!is_same_name("fd00::4", "fd00::5") && !is_same_name("a.example", "b.example"));
+    }
 
     #[test]
     fn every_kind_of_name_is_read_back_and_a_cut_certificate_has_none() {

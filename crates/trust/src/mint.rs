@@ -19,7 +19,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use model::config::ClusterConfig;
 use model::scram::Verifier;
 
-use crate::certificate_names::names_in;
+use crate::certificate_names::{is_same_name, names_in};
 use crate::secrets::write_privately;
 use crate::tls::{Fallible, Identity};
 use crate::{Secrets, random_bytes};
@@ -93,7 +93,7 @@ impl SecretsFolder {
         let mut secrets = Secrets::read(&self.member_file())?;
         let chain = secrets.towards_clients.chain().unwrap_or_default();
         let mut other_names = chain.first().and_then(|certificate| names_in(certificate)).unwrap_or_default();
-        other_names.retain(|name| !dropped.contains(name));
+        other_names.retain(|name| !dropped.iter().any(|dropped| is_same_name(name, dropped)));
         other_names.extend_from_slice(added);
         let key_file = self.authority_key_file();
         let issued =

@@ -17,7 +17,10 @@ async fn verify_full_works_through_every_coordinator_with_a_certificate_that_was
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     cluster.try_up(&["--tls", "--authentication"]).await.unwrap();
     cluster.down().await;
-    make_secrets(&cluster.dir().join("cluster.toml"), &["--also-named=warehouse.example"]);
+    let config = cluster.dir().join("cluster.toml");
+    make_secrets(&config, &["--also-named=warehouse.example", "--also-named=elsewhere.example"]);
+    // The first name must be kept, and the second refused.
+    make_secrets(&config, &["--no-longer-named=Elsewhere.Example"]);
     cluster.up().await;
 
     // It is alike in all but its keys.
