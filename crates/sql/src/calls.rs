@@ -1,6 +1,6 @@
 //! What the binder keeps about the calls of users' functions in one statement.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::Expr;
@@ -33,8 +33,9 @@ pub(crate) struct Calls {
     pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
-    /// The columns in which the subqueries that stand for the statement's own calls compute their arguments.
-    pub arguments: HashSet<expr::ColumnId>,
+    /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with
+    /// the depth of the query that makes the call.
+    pub arguments: HashMap<expr::ColumnId, usize>,
     /// Whether a definition is being bound, or a view that it reads. No call is made then.
     pub are_only_defined: bool,
     pub has_any: bool,

@@ -28,12 +28,13 @@ impl Catalog {
 impl CatalogChange {
     /// Whether it stores something that the first build of format version 2 would skip, and that no coordinator may lack.
     pub fn has_later_fields(&self) -> bool {
-        match self {
-            // A load must not fail for its new log's sake. Without the mark, a log still follows its table by name.
-            CatalogChange::Create(Relation::Table(table), _) if table.log_of.is_some() => false,
-            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => *new != new.without_later_fields(),
-            _ => false,
+        let (CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. }) = self else { return false };
+        let mut needed = new.clone();
+        // No load or rename must fail for a log's sake. Without the mark, a log still follows its table by name.
+        if let Relation::Table(table) = &mut needed {
+            Arc::make_mut(table).log_of = None;
         }
+        needed != new.without_later_fields()
     }
 }
 

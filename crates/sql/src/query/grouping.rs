@@ -252,6 +252,7 @@ impl Binder<'_> {
             };
             replacements.extend(shown.map(|shown| (column.into(), shown)));
         }
+        let grouped: Vec<_> = keys.iter().chain(replacements.iter().map(|(column, _)| column)).cloned().collect();
         let is_degenerate = keys.is_empty() && aggregates.is_empty();
         let plan = if is_degenerate && self.may_discard(&plan) { Logical::unit() } else { plan.extend(computed) };
 
@@ -287,13 +288,13 @@ impl Binder<'_> {
                 if let Expr::Cast { input, to, .. } = definition {
                     replacements.push((expr::coerce(Expr::clone(input), *to, Coercion::Explicit)?, shown.clone()));
                 }
-                if !is_widened_key(definition, &keys) {
+                if !is_widened_key(definition, &grouped) {
                     replacements.push((definition.clone(), shown));
                 }
             }
         }
         for (key, output) in keys.iter().zip(outputs) {
-            for form in other_forms(key).into_iter().filter(|form| !is_widened_key(form, &keys)) {
+            for form in other_forms(key).into_iter().filter(|form| !is_widened_key(form, &grouped)) {
                 // The output of a key that is compared by other bytes holds only those.
                 let shown = replacements.iter().find(|(own, _)| own == key && expr::needs_key(key.ty()));
                 let value = shown.map_or(output.into(), |(_, shown)| shown.clone());
@@ -438,16 +439,17 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, a subquery may use only the keys that are plain columns. The arguments of an inlined
-    /// function are not in a subquery as written, and may use any.
+    /// function that the grouped query itself calls are not in a subquery as written, and may use any.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
         if let Deferred::Subquery { plan, .. } = deferred {
             let mut expression_key = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
                 found.map(|(_, new)| new.clone())
             };
+            let is_own_argument = |column: &Column| self.calls.arguments.get(&column.id) == Some(&self.levels.len());
             plan.visit_mut(&mut |node| {
                 let Logical::Project { exprs, .. } = node else { return };
-                let arguments = exprs.iter_mut().filter(|(column, _)| self.calls.arguments.contains(&column.id));
+                let arguments = exprs.iter_mut().filter(|(column, _)| is_own_argument(column));
                 arguments.for_each(|(_, argument)| argument.replace(&mut expression_key));
             });
             let mut replacement = |part: &Expr| {

@@ -232,7 +232,7 @@ impl Binder<'_> {
         }
         if !stand_ins.is_empty() || is_called != Expr::TRUE {
             if self.calls.inlining.is_empty() {
-                self.calls.arguments.extend(stand_ins.iter().map(|(column, _)| column.id));
+                self.calls.arguments.extend(stand_ins.iter().map(|(column, _)| (column.id, self.levels.len())));
             }
             let arguments = self.attach(Logical::unit(), stand_ins.iter().map(|(_, value)| value))?;
             plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);

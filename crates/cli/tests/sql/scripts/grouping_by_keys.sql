@@ -11,6 +11,7 @@ CREATE TABLE shipper (id int PRIMARY KEY, name varchar(9), depot int, terms json
 INSERT INTO shipper VALUES (1, 'a', 7, '{"a": 1}', 1.5, '{a}'), (2, NULL, 8, NULL, NULL, NULL), (5, 'e', 9, '[]', 2, '{}');
 SELECT s.*, sum(amount) FROM shipper s FULL JOIN sale ON customer = s.id GROUP BY s.id ORDER BY 1;
 SELECT id, upper(name), (SELECT count(*) FROM sale WHERE amount > depot) FROM shipper GROUP BY id, ROLLUP (rate) HAVING depot < 9 ORDER BY depot;
+SELECT id, depot::bigint, depot + 5000000000 FROM shipper GROUP BY id, ROLLUP (depot::bigint) ORDER BY 1, 2;
 CREATE VIEW named AS SELECT id, name, count(*) FROM shipper GROUP BY id;
 SELECT * FROM named JOIN customer USING (id) WHERE named.name = 'a';
 ALTER TABLE shipper DROP CONSTRAINT shipper_pkey;
@@ -25,6 +26,8 @@ SELECT amount % 4, rate_of(start_of(amount % 4)) FROM sale GROUP BY amount % 4 H
 SELECT start_of(amount % 3 + count(*)::int - 3) FROM sale GROUP BY amount % 3 ORDER BY 1;
 SELECT start_of(amount % 3) FROM sale GROUP BY amount % 4;
 SELECT (SELECT amount % 4) FROM sale GROUP BY amount % 4;
+SELECT (SELECT start_of(amount % 4)) FROM sale GROUP BY amount % 4;
+SELECT customer, start_of(customer % 4), (SELECT start_of(customer % 4)) FROM sale GROUP BY customer, ROLLUP (customer % 4) ORDER BY 1, 2;
 SELECT DISTINCT ON (start_of(customer)) amount FROM sale ORDER BY start_of(customer) DESC, amount;
 SELECT DISTINCT ON ((SELECT customer % 2)) amount FROM sale ORDER BY (SELECT customer % 2), amount DESC;
 SELECT DISTINCT ON ((SELECT max(id) FROM customer WHERE id <= customer)) amount FROM sale ORDER BY (SELECT max(id) FROM customer WHERE id <= customer), amount;
