@@ -195,3 +195,22 @@ async fn a_log_does_not_follow_a_stranger_that_has_taken_its_tables_name() {
     session.run("SET ROLE ann; CREATE TABLE ann.bill (a int); ALTER TABLE ann.bill RENAME TO mine; RESET ROLE").await;
     assert_eq!(session.rows("SELECT relname FROM ann.bill_errors").await, ["bill"]);
 }
+
+#[tokio::test]
+async fn renames_do_not_carry_another_tables_rows_out_of_a_log() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "x", "1\nbad\n");
+    write(&folder, "s", "1\nhidden\n");
+    session.run("CREATE ROLE ann; CREATE SCHEMA ann AUTHORIZATION ann; CREATE TABLE secret (a int)").await;
+    session.run("SET ROLE ann; CREATE TABLE ann.bill (a int); CREATE TABLE ann.open (a int); RESET ROLE").await;
+    for load in [
+        "ann.bill FROM 'x' LOG ERRORS",
+        "ann.open FROM 'x' LOG ERRORS",
+        "secret FROM 's' LOG ERRORS INTO ann.bill_errors",
+    ] {
+        session.run(&format!("COPY {load} SEGMENT REJECT LIMIT 10")).await;
+    }
+    session.run("GRANT SELECT ON ann.open_errors TO ann; SET ROLE ann; DROP TABLE ann.open").await;
+    session.run("ALTER TABLE ann.bill RENAME TO secret; ALTER TABLE ann.secret RENAME TO open").await;
+    assert_eq!(session.rows("SELECT rawdata FROM ann.open_errors").await, ["bad"]);
+}

@@ -7,8 +7,8 @@ use model::catalog::{Catalog, CatalogChange, External, Privileges, QualifiedName
 use model::{ObjectId, Result};
 use plan::RejectLog;
 
-use super::Session;
 use super::file_log::{literal, quoted};
+use super::{Outcome, Session};
 use crate::copy_in::CopySource;
 
 pub(super) struct Renamed {
@@ -73,8 +73,13 @@ impl Session {
             let Some(log) = log.and_then(as_log).filter(follows) else { continue };
             let Some(owner) = catalog.access(log.id).and_then(|it| catalog.roles().get(it.owner)) else { continue };
             let statements = renamed.statements(log, &catalog);
+            let may_mix_rows = may_insert(log) || renamed.old.name == renamed.new.name;
             let overridden = self.settings_to_change().override_with(&[], Some(owner));
             let outcome = async {
+                // Another table's rows of that name would go along with the next rename, to where this role may read them.
+                if !may_mix_rows && !statements.is_empty() && self.logs_rows_of(log, &renamed.new.name, client).await? {
+                    return Ok(());
+                }
                 for sql in &statements {
                     self.run_sql(sql, client).await?;
                 }
@@ -85,6 +90,16 @@ impl Session {
             outcome?;
         }
         Ok(())
+    }
+
+    async fn logs_rows_of(&mut self, log: &Table, name: &str, client: &mut impl CopySource) -> Result<bool> {
+        let query = format!("SELECT 1 FROM {} WHERE relname = {} LIMIT 1", quoted(&log.name), literal(name));
+        let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else { return Ok(false) };
+        let mut count = 0;
+        while let Some(batch) = rows.next(usize::MAX).await? {
+            count += batch.rows();
+        }
+        Ok(count > 0)
     }
 }
 
