@@ -1,7 +1,6 @@
 # A subtotal shows a ROLLUP key that a primary key determines (open)
 
 **Shows.** Under `GROUP BY id, ROLLUP (name::text)`, with `name` a `varchar`, `lower(name)` has a value in the subtotals, where PostgreSQL has NULL.
-So does an inlined function whose body repeats a rollup key.
 
 **Cause.** A `varchar` is taken as `text` without a cast, so the binder cannot tell the `name` inside `lower` from a bare one, as PostgreSQL can.
 
