@@ -25,6 +25,8 @@ impl FormatVersion {
     pub const FIRST: FormatVersion = FormatVersion(1);
     /// The release after 0.1, which has yet to be made.
     pub const V2: FormatVersion = FormatVersion(2);
+    /// The forms that were added after 220bd883. It does not yet have a number of its own.
+    pub const V3: FormatVersion = FormatVersion::V2;
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
