@@ -222,7 +222,7 @@ impl Session {
                     continue;
                 }
             }
-            if let Some(call) = bound.call {
+            if let Some(call) = bound.call.take() {
                 let settings = self.settings.clone();
                 let called = called.get_or_insert_with(|| Called {
                     parsed: parsed.clone(),
@@ -232,19 +232,13 @@ impl Session {
                     is_final: false,
                     memory: Vec::new(),
                 });
-                called.locks = bound.locks;
+                called.locks = std::mem::take(&mut bound.locks);
                 called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
                 let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
                 let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
-                view = Box::pin(self.view_after_call(
-                    &bound.statement,
-                    bound.has_volatile_reads,
-                    &bound.called_names,
-                    view,
-                ))
-                .await?;
+                view = Box::pin(self.view_after_call(&bound, view)).await?;
                 // An inlined volatile function must read what the call has locked as it is now.
                 if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
                     view = self.view_for(parsed).await?;

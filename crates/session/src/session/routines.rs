@@ -18,7 +18,7 @@ use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
 use plpgsql::{Evaluator, Host, Notices, Reply, Runtime};
-use sql::{CallResult, Callee, Invocation, Parsed, Statement, Write};
+use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
 use super::statements::{Outcome, Tag};
@@ -229,26 +229,25 @@ impl Session {
 
     /// The view for a statement whose calls have been made. A query keeps its own, as in PostgreSQL. A write must see
     /// what they wrote, or it might store rows in a table that they had emptied.
-    pub(super) async fn view_after_call(
-        &mut self,
-        statement: &Statement,
-        has_volatile_reads: bool,
-        called_names: &[String],
-        view: ReadView,
-    ) -> Result<ReadView> {
+    pub(super) async fn view_after_call(&mut self, bound: &Bound, view: ReadView) -> Result<ReadView> {
         let has_written = !Arc::ptr_eq(&view.work, &self.open_transaction().work);
-        if has_written && has_volatile_reads {
+        if has_written && bound.has_volatile_reads {
             return Err(SqlError::unsupported("calling a function that writes, beside a volatile query,")
                 .hint("Call the function in a statement of its own."));
         }
-        let Some(write) = write_of(statement).filter(|_| has_written) else { return Ok(view) };
-        let after = self.open_transaction().view().await?;
-        let views = |catalog| Catalog::relations(catalog).filter(|relation| relation.query().is_some());
-        // Other sessions may have defined functions meanwhile, which matters only if they have these names.
+        let Some(write) = write_of(&bound.statement).filter(|_| has_written) else { return Ok(view) };
+        let mut after = self.open_transaction().view().await?;
+        // What other sessions have defined meanwhile is no concern of a statement that has begun, and has its locks.
+        if after.work.catalog.len() == view.work.catalog.len() {
+            after.catalog = view.catalog.clone();
+            after.catalog_memory = view.catalog_memory.clone();
+            after.drift = view.drift.clone();
+        }
+        let mut views = bound.relied_on.iter().filter_map(|id| view.catalog.get(*id));
         let is_unchanged = |name: &String| view.catalog.routines_named(name).eq(after.catalog.routines_named(name));
-        let means_the_same = called_names.iter().all(is_unchanged)
+        let means_the_same = bound.called_names.iter().all(is_unchanged)
             && write.targets.iter().all(|target| view.catalog.get(target.root) == after.catalog.get(target.root))
-            && views(&view.catalog).all(|it| after.catalog.get(it.id()).is_none_or(|now| now.query() == it.query()));
+            && views.all(|it| after.catalog.get(it.id()).is_none_or(|now| now.query() == it.query()));
         if !means_the_same || any_node(&write.query.root, &|node| matches!(node, Logical::Scan(_))) {
             return Err(SqlError::unsupported(
                 "a statement that reads and writes tables, and calls a function that writes",
