@@ -4,7 +4,7 @@ import itertools
 import re
 from collections import Counter
 
-from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, code_of, is_acknowledged
+from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, check_rollbacks, code_of, is_acknowledged
 
 from . import work
 
@@ -141,6 +141,7 @@ def check_failures(record, faults, verdict):
         return code_of(line) in line.get("may_get", [])
 
     check_errors([with_its_cause(line) for line in record if "error" in line and not is_excused(line)], faults, verdict)
+    check_rollbacks(record, faults, verdict, lambda line: line["kind"] in ("rearrange_partitions", "alter_online"))
     for line in record:
         if "gave_up" in line and all(it["spares_readers"] and line["via"] not in it["drops"] for it in faults_during(line)):
             verdict.breach("no statement hangs on a coordinator that is well", line, line.get("at", line["op"]))

@@ -48,6 +48,7 @@ class Write:
 
     @contextmanager
     def transaction(self, isolation="READ COMMITTED"):
+        self.line["isolation"] = isolation
         self.run(f"BEGIN ISOLATION LEVEL {isolation}")
         yield
         self.run(self.mark)

@@ -264,6 +264,20 @@ def check_errors(record, faults, verdict):
             verdict.breach("a session ends only with its own coordinator", line, f"{code} {message}")
 
 
+def check_rollbacks(record, faults, verdict, defines):
+    """Only REPEATABLE READ and a change of definitions can conflict with another write. `defines` tells the latter."""
+    writes = [line for line in record if line["op"] == "write"]
+
+    def may_conflict(line, other):
+        is_beside = other["client"] != line["client"] and other["began"] <= line["ended"] and line["began"] <= other["ended"]
+        return is_beside and (line.get("isolation") == "REPEATABLE READ" or defines(line) and defines(other))
+
+    for line in (line for line in writes if code_of(line) == "40001" and faults is not None):
+        is_near = lambda fault: fault["at"] <= line["ended"] and line["began"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+        if not any(map(is_near, faults)) and not any(may_conflict(line, other) for other in writes):
+            verdict.breach("nothing is rolled back without a fault or a conflict", line, line["error"]["message"])
+
+
 def check_refusals(record, faults, verdict):
     for fault in (fault for fault in faults or [] if "refuses" in fault):
         down = fault["refuses"]
@@ -317,6 +331,7 @@ def judge(record, faults=None):
     check_streams(record, verdict)
     check_residents(record, verdict)
     check_errors(record, faults, verdict)
+    check_rollbacks(record, faults, verdict, lambda line: line["writer"] in (books.DEFINER, rights.REGISTRAR))
     check_refusals(record, faults, verdict)
     check_outages(record, faults, verdict)
     return verdict

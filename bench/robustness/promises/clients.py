@@ -139,7 +139,9 @@ class Client:
     def transact(self, writer, serial, kind, statements, effects):
         """Returns whether it committed, once that is known."""
         with self.operation("write", writer=writer, serial=serial, kind=kind, effects=effects, counts=[]) as line:
-            self.connection.execute(self.random.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"]))
+            begin = self.random.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
+            line["isolation"] = begin.partition("LEVEL ")[2] or "READ COMMITTED"
+            self.connection.execute(begin)
             line["xid"] = str(self.rows("SELECT pg_current_xact_id()")[0][0])
             for statement in statements:
                 line["at"] = statement.sql[:25]

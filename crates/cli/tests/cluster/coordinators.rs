@@ -269,6 +269,31 @@ async fn a_session_whose_temporary_table_went_in_a_failover_does_not_fall_throug
     let is_gone = async || other.try_rows(&temporary).await.err().filter(|error| sqlstate(error) == Some("42P01"));
     eventually("the table is dropped", is_gone).await;
     sleeper.resume();
-    assert!(owner.try_rows("DELETE FROM t").await.is_err());
+    let error = owner.try_rows("DELETE FROM t").await.unwrap_err();
+    assert!(error.is_closed() || sqlstate(&error) == Some("57P01"), "the session was not ended: {error:?}");
+    assert_eq!(cluster.connect().await.value("SELECT count(*) FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn a_session_keeps_its_temporary_table_while_the_leadership_leaves_and_comes_home() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut leader = cluster.status().await.one(Role::Coordinator).clone();
+    let home = leader.host.clone();
+    let owner = cluster.connect_at(&home).await;
+    owner.run("CREATE TABLE t AS SELECT 1 AS n; CREATE TEMPORARY TABLE t AS VALUES (2), (3)").await;
+
+    // The session lies idle while the others lead, until its own coordinator is elected again.
+    loop {
+        leader.alone().pause();
+        let successor = |process: &testbed::Process| process.role == Role::Coordinator && process.host != leader.host;
+        let status = cluster.await_status("another leads", |status| status.processes.iter().any(successor)).await;
+        leader.alone().resume();
+        leader = status.select(successor).0.remove(0);
+        cluster.await_health().await;
+        if leader.host == home {
+            break;
+        }
+    }
+    assert_eq!(owner.value("WITH gone AS (DELETE FROM t RETURNING 1) SELECT count(*) FROM gone").await, "2");
     assert_eq!(cluster.connect().await.value("SELECT count(*) FROM t").await, "1");
 }
