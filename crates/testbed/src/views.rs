@@ -22,7 +22,11 @@ pub async fn view_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str,
 }
 
 async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, their_query: &str) -> Option<RoundTrip> {
-    let described = succeeded(without_effects(reference, their_query).await)?;
+    let restarts = match query.contains("nextval(") {
+        true => texts(reference.query(RESTARTS).await).concat().concat(),
+        false => String::new(),
+    };
+    let described = succeeded(without_effects(reference, &restarts, their_query).await)?;
     let Reply::Columns(columns) = described.first()? else { return None };
     let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
     // In a schema of its own, the view is not among what a query of the catalog lists.
@@ -35,9 +39,9 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
     succeeded(reference.query(&create(their_query)).await)?;
     let changes = changes(reference, &view).await?;
     succeeded(reference.query(&changes).await)?;
-    let expected = succeeded(without_effects(reference, &read).await)?;
+    let expected = succeeded(without_effects(reference, &restarts, &read).await)?;
 
-    let got = read_after(ours, &[&create_schema, &create(query), &changes], &read).await;
+    let got = read_after(ours, &[&create_schema, &create(query), &changes], &restarts, &read).await;
     if let Some(how) = difference("", &expected, &got) {
         return Some(RoundTrip::Differed(format!("as a view, after {changes}\n{how}")));
     }
@@ -50,7 +54,7 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
         let (wire, system) = if on_postgres { (&mut *reference, "PostgreSQL") } else { (&mut *ours, "Ledgerline") };
         // The text is read in a third time zone.
         let remake = format!("DROP VIEW {view}; SET LOCAL timezone = 'Asia/Tokyo'; {} {READERS_ZONE}", create(text));
-        let got = read_after(wire, &[&remake], &read).await;
+        let got = read_after(wire, &[&remake], &restarts, &read).await;
         if on_postgres && got.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")) {
             return None;
         }
@@ -62,19 +66,23 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
 }
 
 /// The answer to `read`, or the replies to the first step that fails.
-async fn read_after(wire: &mut Wire, steps: &[&str], read: &str) -> Vec<Reply> {
+async fn read_after(wire: &mut Wire, steps: &[&str], restarts: &str, read: &str) -> Vec<Reply> {
     for step in steps {
         let replies = wire.query(step).await;
         if succeeded(replies.clone()).is_none() {
             return replies;
         }
     }
-    without_effects(wire, read).await
+    without_effects(wire, restarts, read).await
 }
 
-/// A query may call `set_config`, and each run of it must start from the same settings.
-async fn without_effects(wire: &mut Wire, query: &str) -> Vec<Reply> {
-    wire.query("SAVEPOINT reading").await;
+/// Statements that give the schema's sequences new counters, which a rollback discards.
+const RESTARTS: &str = "SELECT format('ALTER SEQUENCE %I.%I RESTART;', current_schema, relname) FROM pg_class
+    WHERE relkind = 'S' AND relnamespace = to_regnamespace(current_schema) AND pg_has_role(relowner, 'USAGE')";
+
+/// A query may call `set_config` or `nextval`, and each run of it must start from the same settings and counters.
+async fn without_effects(wire: &mut Wire, restarts: &str, query: &str) -> Vec<Reply> {
+    wire.query(&format!("SAVEPOINT reading; {restarts}")).await;
     let replies = wire.query(query).await;
     wire.query("ROLLBACK TO reading").await;
     replies

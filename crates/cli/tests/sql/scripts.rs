@@ -171,7 +171,7 @@ async fn can_be_view(sql: &str, reference: &mut Wire) -> bool {
     let is_outside = Reply::Row(vec![Some(b"t".to_vec())]);
     is_query
         && sql.matches(';').count() == 1
-        && !["nextval(", "_advisory_"].iter().any(|lasting| sql.contains(lasting))
+        && !sql.contains("_advisory_")
         && reference.query("SELECT now() = statement_timestamp()").await.contains(&is_outside)
 }
 
