@@ -28,7 +28,7 @@ pub fn make(config_file: &Path, other_names: &[String], dropped_names: &[String]
     println!("Give {authority} to clients. Keep the rest of that folder to yourself.");
     println!("Once the hosts are running, connect with:\n");
     let verification =
-        if config.encrypts_clients() { format!("?sslmode=verify-full&sslrootcert={authority}") } else { String::new() };
+        if config.encrypts_clients() { format!("&sslmode=verify-full&sslrootcert={authority}") } else { String::new() };
     println!("    PGPASSWORD=$(cat {password}) psql \"{}{verification}\"", config.dsn());
     Ok(())
 }

@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use model::catalog::{Partitioning, Table};
-use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, TxnId};
+use model::{LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
+use model::{StatementNumber, StorageId, TxnId};
 use protocol::Compact;
 use rand::seq::SliceRandom;
 use roaring::RoaringBitmap;
@@ -40,8 +41,10 @@ const THE_STATEMENT: StatementNumber = StatementNumber(0);
 enum Effort {
     Background,
     Vacuum,
-    /// The caller has the table's turn to compact. The rows of this transaction and later ones are left alone.
     Cluster {
+        /// Has the table's turn to compact, from the first step to the last.
+        turn: TxnId,
+        /// The rows of this transaction and later ones are left alone.
         sort_before: TxnId,
         /// Whether to keep UPDATE and DELETE away for the whole step.
         locks_first: bool,
@@ -78,15 +81,14 @@ impl Leader {
     /// Puts the rows that the table has now completely in its declared order. Readers and loads go on meanwhile.
     pub async fn cluster(self: &Arc<Self>, table: &Table, caller: Caller) -> Result<()> {
         // If the background sorted new files meanwhile, each would overlap the rest, and this might never end.
-        let turn = self.begin();
-        let granted = self.compactions.acquire(turn.id(), self.root_of(table.id), LockMode::Exclusive);
-        caller.wait(self.while_leading(granted)).await?;
+        let turn = self.begin_for(caller);
+        caller.wait(turn.lock(Lockable::Compaction(self.root_of(table.id)), LockMode::Exclusive)).await?;
         let sort_before = self.begin().id();
         for storage in table.storages() {
             let mut segments = segments_of(table);
             let mut locks_first = false;
             while !segments.is_empty() {
-                let effort = Effort::Cluster { sort_before, locks_first };
+                let effort = Effort::Cluster { turn: turn.id(), sort_before, locks_first };
                 let step = match self.compact_once(table.id, storage, &segments, effort, caller).await {
                     // It has let go of its locks. Only the caller's own could close the same cycle again.
                     Err(error) if error.state == SqlState::DEADLOCK_DETECTED && caller.session.is_none() => continue,
@@ -239,6 +241,13 @@ impl Leader {
         Ok(self.locks_of(table, storage) == Some(locks))
     }
 
+    fn begin_for(self: &Arc<Self>, caller: Caller) -> Transaction {
+        let transaction = self.begin();
+        self.locks.give_way(transaction.id());
+        caller.session.inspect(|session| transaction.pair_with(*session));
+        transaction
+    }
+
     /// Takes one step in compacting a partition.
     async fn compact_once(
         self: &Arc<Self>,
@@ -249,18 +258,17 @@ impl Leader {
         caller: Caller,
     ) -> Result<Step> {
         let table = self.root_of(table);
-        let mut transaction = self.begin();
-        self.locks.give_way(transaction.id());
-        caller.session.inspect(|session| transaction.pair_with(*session));
+        let mut transaction = self.begin_for(caller);
         transaction.wait_out_drain().await;
         match effort {
-            Effort::Cluster { locks_first: true, .. } => {
-                caller.wait(self.lock_storage(&transaction, table, storage)).await?;
+            Effort::Cluster { turn, locks_first, .. } => {
+                self.locks.follow(turn, transaction.id());
+                if locks_first {
+                    caller.wait(self.lock_storage(&transaction, table, storage)).await?;
+                }
             }
-            Effort::Cluster { locks_first: false, .. } => {}
             Effort::Background | Effort::Vacuum => {
-                let granted = self.compactions.acquire(transaction.id(), table, LockMode::Exclusive);
-                caller.wait(self.while_leading(granted)).await?;
+                caller.wait(transaction.lock(Lockable::Compaction(table), LockMode::Exclusive)).await?;
             }
         }
         let modified_tables = self.modified_tables.subscribe();

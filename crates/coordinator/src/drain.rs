@@ -7,7 +7,7 @@
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
-//! - Advisory locks are in the leader's memory alone, so it also waits until no session of a standby holds one.
+//! - Advisory locks [pass to the successor](crate::succession). Below cluster version 3, the leader waits until no session of a standby holds one.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
 use protocol::{ClusterState, Command};
 use tokio::time::{Instant, sleep, timeout};
@@ -144,7 +145,8 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |PauseClients { is_paused }| {
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
         let oldest = clients.busy_since().map(|since| since.elapsed());
-        let lock_holder = clients.has_lock_holder().then_some(AGE_OF_LOCK_HOLDER);
+        let lock_holder =
+            (!version::allows(FormatVersion::V3) && clients.has_lock_holder()).then_some(AGE_OF_LOCK_HOLDER);
         std::future::ready(Ok(oldest.max(lock_holder)))
     });
     let asked = coordinator.clone();
@@ -202,7 +204,10 @@ impl Leader {
             obstacles.push(format!("these segments still need it: {}", segments.join(", ")));
         }
         if self.is_on_draining_host(peers.me) {
-            let need = "no transaction is open, and no session of a standby holds an advisory lock";
+            let need = match version::allows(FormatVersion::V3) {
+                true => "no transaction is open",
+                false => "no transaction is open, and no session of a standby holds an advisory lock",
+            };
             obstacles.push(format!("its coordinator leads, and needs a moment at which {need}"));
         } else if self.count_clients_of_draining_standby().await > 0 {
             obstacles.push("clients of its coordinator are still in transactions".into());

@@ -20,6 +20,7 @@ use crate::history::{Change, Event, Fate, History};
 use crate::later_fields::KeepsLaterFields;
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
+use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
 use crate::witness_file::AskWitness;
@@ -94,6 +95,7 @@ model::formats! {
     #[since(V2)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool }
     #[since(V2)] call CountClients {}
+    #[since(V3)] call GetFinalLocks { 0 => term: Term }
     #[since(V2)] call KeepsLaterFields {}
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
     newtype HeldLocks(BTreeMap<Lockable, Vec<LockMode>>)

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
 use crate::raft::Peers;
+use crate::succession::FinalLocks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -69,11 +70,12 @@ pub fn serve(peers: &Arc<Peers>) {
 pub struct Handovers {
     started: Instant,
     penalty: Mutex<Penalty>,
+    pub(crate) final_locks: FinalLocks,
 }
 
 impl Handovers {
     pub fn new() -> Handovers {
-        Handovers { started: Instant::now(), penalty: Mutex::default() }
+        Handovers { started: Instant::now(), penalty: Mutex::default(), final_locks: FinalLocks::default() }
     }
 }
 

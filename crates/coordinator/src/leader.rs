@@ -1,9 +1,10 @@
 //! One term of leadership: what the leader keeps in memory, and the tasks that run while it lasts.
 //!
-//! Invariant: nothing here but the pins outlives the term. Locks and open transactions start empty with each leader, which is
+//! Invariant: nothing here but the pins, and in a drain the advisory locks, outlives the term.
+//! Locks and open transactions start empty with each leader, which is
 //! safe because the log voids a commit from another term, and the copies refuse that term's statements.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,7 +20,6 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::LocalLog;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
@@ -29,6 +29,7 @@ use crate::routes::RoutesInUse;
 use crate::snapshot::{Pins, StandbyPins};
 use crate::transaction::OpenSet;
 use crate::vouching::Vouching;
+use crate::{HeldLocks, LocalLog, LockHolders, Transaction};
 
 /// The low bits of a fresh id count, and the high ones are the term.
 const ID_COUNTER_BITS: u32 = 40;
@@ -55,8 +56,8 @@ pub struct Leader {
     pub(crate) open: OpenSet,
     pub(crate) room: Arc<Room>,
     pub(crate) locks: LockManager,
-    /// Lets one compaction at a time work on a table.
-    pub(crate) compactions: LockManager,
+    /// The advisory locks of the last term, until they are taken.
+    inherited_locks: Mutex<LockHolders>,
     /// The storages that commits have changed since compaction last looked.
     pub(crate) written_storages: Mutex<BTreeSet<StorageId>>,
     /// Announces each table that a commit may have updated, before its lock is released.
@@ -67,7 +68,7 @@ pub struct Leader {
     pub(crate) epoch: watch::Sender<Epoch>,
     confirmations: mpsc::UnboundedSender<oneshot::Sender<()>>,
     has_majority: watch::Sender<bool>,
-    deposed: CancellationToken,
+    pub(crate) deposed: CancellationToken,
     ids_given: AtomicU64,
     pub numbering: Numbering,
 }
@@ -95,6 +96,7 @@ impl Leader {
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
+        let inherited_locks = Mutex::new(handovers.final_locks.inherit(&log, term).await);
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let vouching = Vouching::new(&log.applied.borrow().state, log.continuity.clone());
@@ -111,7 +113,7 @@ impl Leader {
             clients,
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
             locks: LockManager::default(),
-            compactions: LockManager::default(),
+            inherited_locks,
             written_storages: Mutex::default(),
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
@@ -122,7 +124,7 @@ impl Leader {
             ids_given: AtomicU64::new(0),
             numbering: Numbering::default(),
         });
-        let _depose_when_dropped = leader.deposed.clone().drop_guard();
+        let _depose_when_dropped = handovers.final_locks.begin(&leader);
         announce(&leader, true);
         tokio::select! {
             () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
@@ -151,6 +153,17 @@ impl Leader {
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    /// Gives the advisory locks that passed from the last term to new transactions. Each comes with its holder of that term.
+    /// It must be called before any session is served.
+    pub fn take_inherited_locks(self: &Arc<Self>) -> BTreeMap<TxnId, Transaction> {
+        let inherit = |(earlier, locks): (TxnId, HeldLocks)| {
+            let holder = self.begin();
+            let has_all = locks.iter().all(|(object, mode)| holder.try_lock(object, mode));
+            has_all.then_some((earlier, holder))
+        };
+        std::mem::take(&mut *self.inherited_locks.lock()).into_iter().filter_map(inherit).collect()
     }
 
     /// Returns when this term is known to be over.

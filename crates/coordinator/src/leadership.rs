@@ -67,6 +67,7 @@ impl Coordinator {
         vouching::serve(&peers.network, &coordinator);
         later_fields::serve(&peers.network);
         handover::serve(&peers);
+        coordinator.handovers.final_locks.serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
         let this = coordinator.clone();

@@ -11,6 +11,7 @@
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
+//! | `succession` | passes a drained leader's advisory locks to the next |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
@@ -43,6 +44,7 @@ mod raft;
 mod roster_file;
 mod routes;
 mod snapshot;
+mod succession;
 mod transaction;
 mod version;
 mod vouching;
@@ -65,6 +67,7 @@ pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
+pub use succession::LockHolders;
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;

@@ -1,17 +1,21 @@
 //! Table locks and advisory locks, and the search for deadlocks among them.
 //!
 //! Each object has holders and a queue. A request waits for every holder and every earlier waiter that it conflicts
-//! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term.
+//! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term,
+//! unless [`crate::succession`] passes them on.
 //!
 //! Invariant: the waits-for graph has no cycle. Only a new wait can close one, so the search runs then, and no timer
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
-//! the queue. A compaction that is part of one gives way. Any other costs the newest waiter its transaction.
+//! the queue. A compaction that is part of one gives way, and so does a waiter that can spare the lock by which it is part
+//! of it. Any other cycle costs the newest waiter its transaction.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use crate::LockHolders;
 
 /// The locks that a transaction had at some moment.
 #[derive(Clone, Default, PartialEq)]
@@ -27,6 +31,16 @@ impl HeldLocks {
         if !modes.contains(&mode) {
             modes.push(mode);
         }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Lockable, LockMode)> {
+        self.0.iter().flat_map(|(object, modes)| modes.iter().map(|mode| (*object, *mode)))
+    }
+
+    #[must_use]
+    pub fn without(mut self, objects: &[ObjectId]) -> HeldLocks {
+        self.0.retain(|locked, _| !matches!(locked, Lockable::Object(object) if objects.contains(object)));
+        self
     }
 
     /// The tables whose rows the holder may update or delete.
@@ -63,6 +77,34 @@ impl LockManager {
     /// Has this transaction's wait fail, rather than another's, if they deadlock.
     pub fn give_way(&self, txn: TxnId) {
         self.table.lock().giving_way.insert(txn);
+    }
+
+    /// Has this transaction's wait fail, rather than another's, if one of these locks makes it part of a cycle.
+    pub fn offer(&self, txn: TxnId, spare: Vec<ObjectId>) {
+        let mut table = self.table.lock();
+        if spare.is_empty() {
+            table.spare.remove(&txn)
+        } else {
+            table.spare.insert(txn, spare)
+        };
+    }
+
+    /// Notes that `txn` cannot end before `awaited` has, until that one ends.
+    pub fn follow(&self, txn: TxnId, awaited: TxnId) {
+        self.table.lock().partners.insert(txn, awaited);
+    }
+
+    /// Grants nothing from now on. Returns who holds advisory locks.
+    pub fn seal(&self) -> LockHolders {
+        let mut table = self.table.lock();
+        table.is_sealed = true;
+        let mut holders = BTreeMap::<_, HeldLocks>::new();
+        for (object, lock) in table.locks.iter().filter(|(object, _)| matches!(object, Lockable::Advisory { .. })) {
+            for (txn, modes) in &lock.holders {
+                holders.entry(*txn).or_default().0.insert(*object, modes.clone());
+            }
+        }
+        holders.into_iter().collect()
     }
 
     /// Makes a transaction a holder of its partner's locks too, so that they last until it has ended.
@@ -104,6 +146,7 @@ impl LockManager {
         let mut table = self.table.lock();
         table.partners.retain(|a, b| *a != txn && *b != txn);
         table.giving_way.remove(&txn);
+        table.spare.remove(&txn);
     }
 
     /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
@@ -149,6 +192,9 @@ struct LockTable {
     /// A session holds its advisory locks in a transaction of their own. This pairs it with the one that writes, both ways.
     partners: HashMap<TxnId, TxnId>,
     giving_way: HashSet<TxnId>,
+    /// The locks that a waiter's session would give up if its wait failed, in order to wait again.
+    spare: HashMap<TxnId, Vec<ObjectId>>,
+    is_sealed: bool,
     last_ticket: Ticket,
 }
 
@@ -205,11 +251,18 @@ impl LockTable {
 
     /// Returns whether the cycle had one.
     fn fail_one_that_gives_way(&mut self, cycle: &[TxnId]) -> bool {
-        let gives_way =
-            |(object, position): &(Lockable, usize)| self.giving_way.contains(&self.locks[object].queue[*position].txn);
-        let Some((object, position)) = cycle.iter().filter_map(|member| self.wait_of(*member)).find(gives_way) else {
-            return false;
+        let waits: Vec<_> = cycle.iter().filter_map(|member| self.wait_of(*member)).collect();
+        let waiter = |(object, position): (Lockable, usize)| self.locks[&object].queue[position].txn;
+        let can_spare = |wait, wanted| {
+            self.spare.get(&waiter(wait)).is_some_and(|spare| spare.iter().any(|it| Lockable::from(*it) == wanted))
         };
+        // Each member waits for the next.
+        let mut pairs = waits.iter().zip(waits.iter().cycle().skip(1));
+        let sparing = pairs.find(|((wanted, _), next)| can_spare(**next, *wanted)).map(|(_, next)| next);
+        // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
+        let giving_way = waits.iter().filter(|wait| self.giving_way.contains(&waiter(**wait)));
+        let compaction = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
+        let Some(&(object, position)) = sparing.or(compaction) else { return false };
         self.update(object, |lock| _ = lock.queue.remove(position).map(|it| it.wake.send(Err(deadlock(cycle)))));
         true
     }
@@ -218,6 +271,10 @@ impl LockTable {
     fn update(&mut self, object: Lockable, change: impl FnOnce(&mut Lock)) {
         let lock = self.locks.entry(object).or_default();
         change(lock);
+        if self.is_sealed {
+            lock.queue.clear();
+            return;
+        }
         let mut position = 0;
         while position < lock.queue.len() {
             if lock.blockers(position).next().is_none() {
@@ -457,6 +514,46 @@ mod tests {
         assert_eq!(compaction.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
         locks.release_all(txn(2));
         assert!(is_granted(&mut user));
+    }
+
+    #[test]
+    fn a_waiter_that_can_spare_the_lock_in_a_cycle_gives_way_to_the_wait_that_closes_it() {
+        let locks = LockManager::default();
+        holds(&locks, 1, 7, Modify);
+        holds(&locks, 2, 8, Modify);
+        locks.offer(txn(1), vec![ObjectId(7)]);
+        let sparing = waits(&locks, 1, 8, Modify);
+        let _closes_cycle = waits(&locks, 2, 7, Modify);
+        assert_eq!(sparing.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+    }
+
+    #[test]
+    fn a_cycle_may_pass_from_the_holder_of_a_turn_to_its_step_and_then_fails_whoever_awaits_the_turn() {
+        let locks = LockManager::default();
+        let turn = Lockable::Compaction(ObjectId(7));
+        let [cluster, step, vacuum, writer] = [1, 2, 3, 4];
+        assert!(locks.try_acquire(txn(cluster), turn, Exclusive));
+        holds(&locks, writer, 7, Modify);
+        holds(&locks, vacuum, 8, Modify);
+        locks.follow(txn(cluster), txn(step));
+        [step, vacuum].into_iter().for_each(|it| locks.give_way(txn(it)));
+        let mut behind = locks.acquire(txn(vacuum), turn, Exclusive).boxed();
+        assert_eq!((&mut behind).now_or_never(), None);
+        let _writer = waits(&locks, writer, 8, Modify);
+        let _step = waits(&locks, step, 7, Modify);
+        assert_eq!(behind.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+    }
+
+    #[test]
+    fn a_sealed_table_names_its_advisory_locks_and_grants_them_to_nobody() {
+        let locks = LockManager::default();
+        let key = Lockable::Advisory { key: 1, is_pair: false };
+        assert!(locks.try_acquire(txn(1), key, Exclusive));
+        holds(&locks, 2, 7, Modify);
+        assert!(locks.seal() == [(txn(1), locks.held_by(txn(1)))]);
+        locks.release_all(txn(1));
+        assert!(!locks.try_acquire(txn(3), key, Exclusive));
+        assert!(locks.acquire(txn(3), key, Exclusive).now_or_never().unwrap().is_err());
     }
 
     #[test]

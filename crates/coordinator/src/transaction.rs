@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use interconnect::CallError;
 use model::catalog::CatalogChange;
 use model::{CommitNumber, Epoch, LockMode, Lockable, Result, SegmentId, Site, SqlError, SqlState};
-use model::{StorageId, Term, TxnId};
+use model::{ObjectId, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote, Watermark,
@@ -153,6 +153,11 @@ impl Transaction {
     /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
     pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
+    }
+
+    /// Names the locks that its session can do without, if that ends a deadlock. Its wait then fails with 40P01.
+    pub fn offer(&self, spare: Vec<ObjectId>) {
+        self.leader.locks.offer(self.id, spare);
     }
 
     /// Returns whether the lock was free.
@@ -319,7 +324,6 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        self.leader.compactions.release_all(self.id);
         if !self.is_in_doubt {
             self.leader.open.0.lock().open.remove(&self.id.sequence);
             self.leader.heartbeats.gate.lock().leave(self.id);

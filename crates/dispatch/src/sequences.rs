@@ -219,6 +219,7 @@ impl OwnSequences {
         let _turn = self.turn.lock().await;
         let drawer = *self.drawer.borrow();
         let (_, position) = leader.use_sequence(self.name_of(new.id), CounterOperation::Read, drawer).await?;
+        new.options.check_bounds("RESTART", position.last_value)?;
         leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), drawer).await?;
         self.defined.lock().insert(new.id, new.clone());
         Ok(())

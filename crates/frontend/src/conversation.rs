@@ -17,7 +17,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use session::{ENTRY_BYTES, Outcome, PortalStart, Prepared, Rows, Session, Status, Tag};
+use session::{ENTRY_BYTES, Outcome, PortalStart, PortalUse, Prepared, Rows, Session, Status, Tag};
 
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
@@ -50,6 +50,8 @@ struct Portal {
 enum Progress {
     NotStarted,
     Reading(Box<Rows>, Tag),
+    /// SQL has fetched from it, so its rows are with the session's cursor of the same name.
+    InCursor(Tag),
     Done,
 }
 
@@ -89,6 +91,7 @@ impl Conversation {
             if matches!(received.kind, b'd' | b'c' | b'f') {
                 continue;
             }
+            self.wire.outgoing.set_answering(true);
             let admitted = self.wait_out_pause().await;
             let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
             if self.is_skipping_to_sync && received.kind != b'S' {
@@ -158,18 +161,27 @@ impl Conversation {
             Request::Describe(describe) => self.describe(describe.target_type, &describe.name.unwrap_or_default())?,
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
-                let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
-                self.execute(&mut portal, if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX })
-                    .await?;
+                let limit = (execute.max_rows > 0).then_some(execute.max_rows as u64);
+                match self.portals.remove(&name) {
+                    Some(mut portal) => {
+                        let outcome = self.execute(&name, &mut portal, limit).await;
+                        self.portals.insert(name, portal);
+                        outcome?;
+                    }
+                    None => {
+                        let fields = self.session.cursor_fields(&name).ok_or_else(|| no_such_portal(&name))?;
+                        self.execute_cursor(&name, &formats(&[], fields.len())?, Tag::Counted("SELECT"), limit).await?;
+                    }
+                }
                 self.session.note_delivered();
-                self.portals.insert(name, portal);
             }
             Request::Close(close) => {
                 let name = close.name.unwrap_or_default();
                 if close.target_type == b'S' {
                     self.session.deallocate(&name)
                 } else {
-                    drop(self.portals.remove(&name))
+                    self.portals.remove(&name);
+                    self.session.close_cursor(&name);
                 }
                 self.wire.outgoing.send(CloseComplete::new());
             }
@@ -189,7 +201,10 @@ impl Conversation {
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
         for (position, statement) in statements.iter().enumerate() {
-            let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
+            let outcome = match self.share_portals(PortalUse::of(statement)).await? {
+                Some(outcome) => outcome,
+                None => self.session.execute(statement, &[], &mut self.wire).await?,
+            };
             self.send_notices().await?;
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
@@ -212,8 +227,8 @@ impl Conversation {
 
     async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.portal_name.unwrap_or_default();
-        if !name.is_empty() && self.portals.contains_key(&name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        if !name.is_empty() && (self.portals.contains_key(&name) || self.session.cursor_fields(&name).is_some()) {
+            return Err(name_is_taken(&name));
         }
         let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
         let given = bind.parameters.len();
@@ -228,7 +243,12 @@ impl Conversation {
             .iter()
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let value_bytes = 2 * values.sum::<usize>();
-        let start = self.session.begin_portal(&prepared).await?;
+        let mut start = self.session.begin_portal(&prepared).await?;
+        if let Some(PortalUse::Fetch { name, returns_rows: true }) = prepared.statement.as_ref().and_then(PortalUse::of)
+            && let Some(fetched) = self.portals.get(&name)
+        {
+            start.fields.clone_from(&fetched.start.fields);
+        }
         let mut _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
@@ -278,29 +298,98 @@ impl Conversation {
         Ok(())
     }
 
-    async fn execute(&mut self, portal: &mut Portal, limit: u64) -> Result<()> {
+    /// Lets a statement about cursors take effect on the portals too. Returns its outcome, if nothing is left to do.
+    async fn share_portals(&mut self, used: Option<PortalUse>) -> Result<Option<Outcome>> {
+        match used.filter(|_| self.session.status() != Status::Failed) {
+            Some(PortalUse::Declare(name)) if self.portals.contains_key(&name) => return Err(name_is_taken(&name)),
+            Some(PortalUse::Close(None)) => self.portals.clear(),
+            Some(PortalUse::Close(Some(name))) if self.portals.contains_key(&name) => {
+                self.portals.remove(&name);
+                self.session.close_cursor(&name);
+                return Ok(Some(Outcome::Done("CLOSE CURSOR".to_owned())));
+            }
+            Some(PortalUse::Fetch { name, .. }) => {
+                if let Some(mut portal) = self.portals.remove(&name) {
+                    let outcome = Box::pin(self.make_cursor(&name, &mut portal)).await;
+                    self.portals.insert(name, portal);
+                    outcome?;
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    async fn make_cursor(&mut self, name: &str, portal: &mut Portal) -> Result<()> {
+        if matches!(portal.progress, Progress::InCursor(_)) {
+            return Ok(());
+        }
+        if portal.start.fields.is_some()
+            && let Outcome::Rows(rows, tag) = self.run_portal(portal).await?
+        {
+            self.session.adopt_portal(name, rows, &portal.start)?;
+            portal.progress = Progress::InCursor(tag);
+            return Ok(());
+        }
+        Err(cannot_be_run())
+    }
+
+    /// Begins a portal, or goes on with it. It can never run again unless the caller gives its rows back.
+    async fn run_portal(&mut self, portal: &mut Portal) -> Result<Outcome> {
+        let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => match self.share_portals(PortalUse::of(statement)).await? {
+                Some(outcome) => outcome,
+                None => {
+                    self.session
+                        .execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire)
+                        .await?
+                }
+            },
+            Progress::Reading(rows, tag) => {
+                self.session.resume_portal(statement).await?;
+                Outcome::Rows(*rows, tag)
+            }
+            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
+        };
+        if let Outcome::Rows(rows, _) = &outcome {
+            portal.start.check_result_type(&rows.fields)?;
+        }
+        Ok(outcome)
+    }
+
+    async fn execute_cursor(&mut self, name: &str, formats: &[Format], tag: Tag, limit: Option<u64>) -> Result<()> {
+        let Outcome::Rows(mut rows, _) = self.session.execute_cursor(name, limit).await? else {
+            return Err(SqlError::internal("a fetch returned no rows"));
+        };
+        self.send_notices().await?;
+        let out = &mut self.wire.outgoing;
+        let sent = send_rows(&self.session, &mut rows, formats, u64::MAX, out).await?;
+        match limit {
+            Some(limit) if sent == limit => out.send(PortalSuspended::new()),
+            _ => out.send(CommandComplete::new(tag.spell(sent))),
+        }
+        Ok(())
+    }
+
+    async fn execute(&mut self, name: &str, portal: &mut Portal, limit: Option<u64>) -> Result<()> {
         let Some(statement) = &portal.prepared.statement else {
             self.wire.outgoing.send(EmptyQueryResponse::new());
             return Ok(());
         };
         self.session.show_executing(&portal.prepared);
-        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
-            Progress::NotStarted => {
-                self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?
-            }
-            Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
-                self.session.resume_portal(statement).await?;
-                Outcome::Rows(*rows, tag)
-            }
-            _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
-        };
+        self.session.check_may_execute(statement)?;
+        if let Progress::InCursor(tag) = portal.progress {
+            return self.execute_cursor(name, &portal.formats, tag, limit).await;
+        }
+        let limit = limit.unwrap_or(u64::MAX);
+        let outcome = self.run_portal(portal).await?;
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
             Outcome::Done(tag) => tag,
             Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
             Outcome::Rows(mut rows, tag) => {
-                portal.start.check_result_type(&rows.fields)?;
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {
@@ -334,6 +423,7 @@ impl Conversation {
                 self.wire.outgoing.send(ParameterStatus::new(name.to_owned(), value.to_owned()));
             }
         }
+        self.wire.outgoing.set_answering(false);
         self.wire.outgoing.send(ReadyForQuery::new(match self.session.status() {
             Status::Idle => TransactionStatus::Idle,
             Status::InTransaction => TransactionStatus::Transaction,
@@ -346,6 +436,14 @@ impl Conversation {
         }
         Ok(())
     }
+}
+
+fn name_is_taken(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists"))
+}
+
+fn cannot_be_run() -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
 }
 
 fn no_such_portal(name: &str) -> SqlError {

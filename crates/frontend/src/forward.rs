@@ -139,7 +139,7 @@ async fn succeeded(leader: &str, me: &Coordinator) {
     }
 }
 
-/// The leader's side: returns if `standby` goes silent while the session is writing. Its process may hang while its
+/// The leader's side: returns if `standby` goes silent while the session has locks. Its process may hang while its
 /// kernel still answers. A session that only reads is in nobody's way, and is left for the standby to come back to.
 pub async fn standby_silent(standby: CoordinatorId, session: &Handle, warehouse: &Warehouse) {
     let mut missed = 0;

@@ -120,11 +120,19 @@ async fn open(
             "user" => user = Some(value.to_owned()),
             "database" => database = Some(value.to_owned()),
             "options" => settings.extend(parse_options(value)?),
+            // These are libpq's own, and in the printed DSNs. asyncpg takes whatever it does not know for a setting.
+            "connect_timeout"
+            | "keepalives_idle"
+            | "keepalives_interval"
+            | "tcp_user_timeout"
+            | "load_balance_hosts" => {}
             "replication" => return Err(SqlError::unsupported("a replication connection")),
             _ if name.starts_with("_pq_.") => extensions.push(name.to_owned()),
             _ => settings.push((name.to_owned(), value.to_owned())),
         }
     }
+    let heartbeats = settings.extract_if(.., |(name, _)| name == "client_heartbeats").last();
+    outgoing.wants_heartbeats = heartbeats.is_some_and(|(_, value)| value == "on");
     if minor > 0 || !extensions.is_empty() {
         outgoing.send(NegotiateProtocolVersion::new(3 << 16, extensions));
     }

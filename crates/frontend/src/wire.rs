@@ -1,6 +1,7 @@
 //! Messages in and out of one client's socket, in bounded memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use memory::{Account, Reservation};
@@ -11,7 +12,7 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request,
 use plan::{CopyFormat, CopyOptions};
 use session::{CopySource, Handle};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::sql_port::Channel;
@@ -22,6 +23,9 @@ const COPY_PIECE_BYTES: usize = copy::PIECE_BYTES;
 /// The few messages of this length that a session reads ahead are of the order of the session itself.
 const UNRESERVED_BYTES: usize = 2 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A ParameterStatus that says nothing new. The protocol allows one between any two messages.
+const HEARTBEAT: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
 
 pub struct Wire {
     pub incoming: Incoming,
@@ -165,8 +169,38 @@ pub fn is_client_message(kind: u8, body: &[u8]) -> bool {
     decode(frame).is_ok()
 }
 
+struct Socket {
+    half: WriteHalf<Channel>,
+    /// What is left of a heartbeat that was interrupted. It goes before anything else.
+    unsent_heartbeat: &'static [u8],
+}
+
+impl Socket {
+    async fn write(&mut self, unsent: &mut &[u8]) -> std::io::Result<()> {
+        self.half.write_all_buf(&mut self.unsent_heartbeat).await?;
+        self.half.write_all_buf(unsent).await?;
+        self.half.flush().await
+    }
+}
+
+async fn send_heartbeats(socket: Arc<Mutex<Socket>>) {
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        let mut socket = socket.lock().await;
+        if socket.unsent_heartbeat.is_empty() {
+            socket.unsent_heartbeat = HEARTBEAT;
+        }
+        if socket.write(&mut &[][..]).await.is_err() {
+            return;
+        }
+    }
+}
+
 pub struct Outgoing {
-    socket: WriteHalf<Channel>,
+    socket: Arc<Mutex<Socket>>,
+    /// Whether the client times its reads, and so must hear something while a statement runs.
+    pub wants_heartbeats: bool,
+    heartbeats: Option<AbortOnDropHandle<()>>,
     pub buffer: Vec<u8>,
     /// The client's session, once it is open. Terminating the session ends any wait to write to a client that is not
     /// reading.
@@ -175,7 +209,15 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(socket: WriteHalf<Channel>) -> Self {
-        Self { socket, buffer: Vec::new(), session: None }
+        let socket = Arc::new(Mutex::new(Socket { half: socket, unsent_heartbeat: &[] }));
+        Self { socket, wants_heartbeats: false, heartbeats: None, buffer: Vec::new(), session: None }
+    }
+
+    /// Heartbeats are sent only while a message is being answered, since an idle client reads nothing.
+    pub fn set_answering(&mut self, is_answering: bool) {
+        let start = || AbortOnDropHandle::new(tokio::spawn(send_heartbeats(self.socket.clone())));
+        let running = self.heartbeats.take();
+        self.heartbeats = (is_answering && self.wants_heartbeats).then(|| running.unwrap_or_else(start));
     }
 
     pub fn send(&mut self, message: impl Message) {
@@ -207,17 +249,15 @@ impl Outgoing {
 
     pub async fn flush(&mut self) -> Result<()> {
         let mut unsent = &self.buffer[..];
-        let write = async {
-            self.socket.write_all_buf(&mut unsent).await?;
-            self.socket.flush().await
-        };
+        let write = async { self.socket.lock().await.write(&mut unsent).await };
         let outcome = tokio::select! {
             biased;
             written = write => written.map_err(|_| connection_lost()),
             Some(error) = async { Some(self.session.as_ref()?.terminated().await) } => Err(error),
         };
         self.buffer.drain(..self.buffer.len() - unsent.len());
-        outcome?;
+        // It may have stopped in the middle of a message.
+        outcome.inspect_err(|_| self.heartbeats = None)?;
         self.buffer.shrink_to(4 * FLUSH_BYTES);
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use model::config::COORDINATORS;
-use model::{CoordinatorId, RoleId};
+use model::{CoordinatorId, RoleId, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -29,6 +29,8 @@ struct State {
     next: LeaseId,
     /// A session's lease is registered again with each leader, so it remembers what it is for.
     live: BTreeMap<LeaseId, Option<SessionEntry>>,
+    /// The transactions that hold advisory locks, by the ids that the latest leader knows. The next may inherit them.
+    lock_holders: BTreeMap<LeaseId, TxnId>,
     /// While this process leads, a lease is released there at once.
     own_table: Option<Arc<LeaseTable>>,
     transactions_ended: u64,
@@ -75,6 +77,20 @@ impl Leases {
         self.state.lock().live.iter().filter_map(|(id, session)| Some((*id, (*session)?))).collect()
     }
 
+    pub fn note_lock_holder(&self, lease: &Lease, txn: TxnId) {
+        self.state.lock().lock_holders.insert(lease.id, txn);
+    }
+
+    pub fn lock_holders(&self) -> Vec<(LeaseId, TxnId)> {
+        self.state.lock().lock_holders.iter().map(|(lease, txn)| (*lease, *txn)).collect()
+    }
+
+    /// A link has been opened, and any holder that it did not inherit has lost its locks for good.
+    pub fn keep_lock_holders(&self, inherited: &[(LeaseId, TxnId)]) {
+        let state = &mut *self.state.lock();
+        state.lock_holders = inherited.iter().copied().filter(|(lease, _)| state.live.contains_key(lease)).collect();
+    }
+
     pub fn set_own_table(&self, table: Option<Arc<LeaseTable>>) {
         let earlier = std::mem::replace(&mut self.state.lock().own_table, table);
         drop(earlier);
@@ -101,6 +117,7 @@ impl Drop for Lease {
     fn drop(&mut self) {
         let mut state = self.leases.state.lock();
         state.live.remove(&self.id);
+        state.lock_holders.remove(&self.id);
         let own_table = state.own_table.clone();
         drop(state);
         match own_table {

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use interconnect::{CallError, Network};
 use model::call::Address;
-use model::{CoordinatorId, Retry, Term};
+use model::{CoordinatorId, Retry, Term, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::lease_table::LinkId;
+use crate::lease_table::{LeaseId, LinkId};
 use crate::requests::{self, OpenLink, Opened, Request};
 use crate::row_counts::RowCounts;
 use crate::server::{News, Server};
@@ -39,12 +39,24 @@ pub(crate) struct Link {
     pub ended: CancellationToken,
     pub news: watch::Sender<Arc<News>>,
     pub row_counts: Mutex<RowCounts>,
+    /// The holders of advisory locks that it took over from the link before, by their new ids.
+    pub inherited: Vec<(LeaseId, TxnId)>,
 }
 
 impl Link {
-    pub fn new(leader: CoordinatorId, transport: Transport, Opened { link, term, news, .. }: Opened) -> Link {
+    pub fn new(leader: CoordinatorId, transport: Transport, opened: Opened) -> Link {
+        let Opened { link, term, news, inherited, .. } = opened;
         let news = watch::Sender::new(news);
-        Link { id: link, leader, term, transport, ended: CancellationToken::new(), news, row_counts: Mutex::default() }
+        Link {
+            id: link,
+            leader,
+            term,
+            transport,
+            ended: CancellationToken::new(),
+            news,
+            row_counts: Mutex::default(),
+            inherited,
+        }
     }
 
     pub async fn call<R: Request>(&self, request: R) -> Result<R::Reply, CallError> {

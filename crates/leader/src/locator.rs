@@ -161,6 +161,7 @@ impl Locator {
             biased;
             () = leader.deposed() => {}
             () = server.end_silent_links() => {}
+            never = server.free_unclaimed_locks() => match never {},
             never = self.keep_linked(self.coordinator.id(), Some(&server), log) => match never {},
         }
         self.server.send_replace(None);
@@ -193,12 +194,17 @@ impl Locator {
                 Some(server) => Transport::Local(server.clone()),
                 None => Transport::Remote(self.network.clone(), self.coordinator.config().motion_address(leader)),
             };
-            let request = OpenLink { attestation: log.attest(), sessions: self.leases.sessions() };
+            let request = OpenLink {
+                attestation: log.attest(),
+                sessions: self.leases.sessions(),
+                lock_holders: self.leases.lock_holders(),
+            };
             let Ok(Ok(opened)) = timeout(LONGEST_SILENCE, transport.open(request)).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
             self.queries_numbered.fetch_max(opened.queries_numbered, Relaxed);
+            self.leases.keep_lock_holders(&opened.inherited);
             self.leases.set_own_table(server.and_then(|server| server.table(opened.link).ok()));
             let link = Arc::new(Link::new(leader, transport, opened));
             let _ends_the_link = link.ended.clone().drop_guard();

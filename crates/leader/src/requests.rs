@@ -97,6 +97,8 @@ pub(crate) fn answer<R: Request>(server: &Server, request: R) -> BoxFuture<'_, R
 pub(crate) struct OpenLink {
     pub attestation: Attestation,
     pub sessions: Vec<(LeaseId, SessionEntry)>,
+    /// The transactions that held advisory locks on the link before.
+    pub lock_holders: Vec<(LeaseId, TxnId)>,
 }
 
 pub(crate) struct Opened {
@@ -105,6 +107,8 @@ pub(crate) struct Opened {
     /// The coordinator must count its queries on from here.
     pub queries_numbered: u64,
     pub news: Arc<News>,
+    /// Those of the holders whose locks have passed to this leader, with their new ids.
+    pub inherited: Vec<(LeaseId, TxnId)>,
 }
 
 impl Call for OpenLink {
@@ -117,7 +121,8 @@ impl OpenLink {
     pub fn answer(self, server: &Server) -> Result<Opened> {
         let coordinator = server.leader.check_attestation(self.attestation)?;
         let (link, queries_numbered) = server.open_link(coordinator, self.sessions)?;
-        Ok(Opened { link, term: server.leader.term(), queries_numbered, news: server.news() })
+        let inherited = server.claim_locks(link, self.lock_holders)?;
+        Ok(Opened { link, term: server.leader.term(), queries_numbered, news: server.news(), inherited })
     }
 }
 
@@ -200,14 +205,16 @@ requests! {
         Ok(txn)
     }
 
-    /// The reply says whether the lock was granted within `patience`.
-    "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, patience: Option<Duration> } -> bool = |_, table| {
+    /// The reply says whether the lock was granted within `patience`. The session would give up `spare` to end a deadlock.
+    "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, patience: Option<Duration>, spare: Vec<ObjectId> }
+        -> bool = |_, table| {
         let transaction = table.transaction(txn)?;
         let transaction = transaction.read().await;
         let transaction = transaction.as_ref().ok_or_else(transaction_lost)?;
         if patience == Some(Duration::ZERO) {
             return Ok(transaction.try_lock(object, mode));
         }
+        transaction.offer(spare);
         // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
         let granted = tokio::task::unconstrained(transaction.lock(object, mode));
         Ok(tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-use coordinator::{ABSENCE_GRACE, Leader, LocalLog};
+use coordinator::{ABSENCE_GRACE, Leader, LocalLog, Transaction};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
 use model::version::{self, FormatVersion};
-use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState};
+use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, SessionEntry, link_lost};
@@ -32,6 +33,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MISSED_CHECKS: u32 = 3;
 /// It loses it after this long even if its control threads still answer.
 const LONGEST_SILENCE: Duration = Duration::from_secs(25);
+/// How long inherited advisory locks are kept for a coordinator that has not opened a link.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
 /// Renewals come with every query, and share news that is no older than this.
 const NEWS_LIFETIME: Duration = Duration::from_millis(25);
 /// More queries than a coordinator could number after its last renewal.
@@ -59,6 +62,8 @@ pub(crate) struct Server {
     pub counters: Arc<Counters>,
     coordinators: Mutex<BTreeMap<CoordinatorId, Peer>>,
     news: Mutex<Option<(Instant, Arc<News>)>>,
+    /// The inherited advisory locks that no link has claimed yet, by their holders of the last term.
+    unclaimed: Mutex<BTreeMap<TxnId, Transaction>>,
 }
 
 /// One coordinator, which may be the leader itself.
@@ -79,7 +84,44 @@ impl Server {
         let absent = |id| (id, Peer { table: None, absent_since: Instant::now(), queries_numbered: None });
         let coordinators = Mutex::new(coordinator_ids().map(absent).collect());
         let counters = Arc::new(Counters::new(leader.clone(), log.clone()));
-        Server { leader, log, admission, counters, row_counts: Mutex::default(), coordinators, news: Mutex::default() }
+        let unclaimed = Mutex::new(leader.take_inherited_locks());
+        Server {
+            leader,
+            log,
+            admission,
+            counters,
+            row_counts: Mutex::default(),
+            coordinators,
+            news: Mutex::default(),
+            unclaimed,
+        }
+    }
+
+    /// Puts inherited advisory locks under a new link's leases. Returns the holders that still have theirs, by their new ids.
+    pub fn claim_locks(&self, link: LinkId, holders: Vec<(LeaseId, TxnId)>) -> Result<Vec<(LeaseId, TxnId)>> {
+        let table = self.table(link)?;
+        let mut claimed = Vec::new();
+        for (lease, earlier) in holders {
+            let Some(holder) = self.unclaimed.lock().remove(&earlier) else { continue };
+            claimed.push((lease, holder.id()));
+            table.keep(lease, Leased::Transaction(holder.id(), Arc::new(RwLock::new(Some(holder)))))?;
+        }
+        Ok(claimed)
+    }
+
+    /// Frees the inherited locks of sessions that have ended, or whose coordinator does not come.
+    pub async fn free_unclaimed_locks(&self) -> Infallible {
+        let deadline = Instant::now() + CLAIM_PATIENCE;
+        while Instant::now() < deadline && !self.unclaimed.lock().is_empty() {
+            let have_all_come = coordinator_ids().all(|id| self.table_of(id).is_some());
+            // A link claims its locks a moment after it is opened.
+            sleep(CHECK_INTERVAL).await;
+            if have_all_come {
+                break;
+            }
+        }
+        self.unclaimed.lock().clear();
+        std::future::pending().await
     }
 
     /// Replaces a coordinator's table. Also returns a count of queries that no earlier process of it has reached.

@@ -1,6 +1,7 @@
 //! A transaction that may lock and write, as its session's coordinator knows it. The leader has the real one.
 //!
-//! Invariant: all of a transaction's requests go over the link on which it began, so it never outlives its locks. Its
+//! Invariant: all of a transaction's requests go over the link on which it began, so it never outlives its locks. Only one
+//! that holds advisory locks may move to another link, if that has inherited them. A
 //! commit is sent at most once, and is called rolled back only on a leader's word, or if it was never sent.
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use coordinator::{Changes, HeldLocks, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
-use model::{LockMode, Lockable, Result, SqlState, StorageId, TxnId};
+use model::{LockMode, Lockable, ObjectId, Result, SqlState, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
 use tokio::time::{Instant, sleep, timeout};
@@ -60,6 +61,13 @@ impl LeaderHandle {
             changed_rows: BTreeMap::new(),
         })
     }
+
+    /// Begins a transaction that will only hold advisory locks. It can outlast a drain of the leader.
+    pub async fn begin_lock_holder(&self) -> Result<Transaction> {
+        let holder = self.begin().await?;
+        holder.lease.as_ref().inspect(|lease| self.locator.leases.note_lock_holder(lease, holder.id));
+        Ok(holder)
+    }
 }
 
 impl Transaction {
@@ -70,6 +78,36 @@ impl Transaction {
     /// Fails with 40001 if the transaction has lost its locks. If it has not, it had them when any earlier snapshot was taken.
     pub fn check_is_open(&self) -> Result<()> {
         if self.link.ended.is_cancelled() { Err(transaction_lost()) } else { Ok(()) }
+    }
+
+    /// Whether its link has ended during a drain, so that the next link may yet inherit its advisory locks.
+    pub fn awaits_successor(&self) -> bool {
+        self.link.ended.is_cancelled() && self.leader.log.read(|state| state.draining().is_some())
+    }
+
+    /// Moves a holder of advisory locks to the present link, if that has inherited them. It then has another id.
+    pub fn move_to_successor(&mut self) {
+        if !self.link.ended.is_cancelled() {
+            return;
+        }
+        let link = self.leader.locator.latest_link();
+        let lease = self.lease.as_ref().map(|lease| lease.id);
+        let inherited = link.inherited.iter().find(|(it, _)| Some(*it) == lease).map(|(_, id)| *id);
+        if let Some(id) = inherited.filter(|id| *id != self.id) {
+            self.id = id;
+            self.link = link;
+            // The last leader may not have heard of a release.
+            self.releases.lock().take();
+            self.release_locks_since(&self.locks());
+        }
+    }
+
+    /// Like [`Transaction::move_to_successor`], after waiting out the election that a drain has caused.
+    pub async fn follow_leader(&mut self) {
+        if self.awaits_successor() {
+            drop(self.leader.locator.link().await);
+        }
+        self.move_to_successor();
     }
 
     /// Waits until the leader has done all that [`Transaction::release_locks_since`] has asked.
@@ -102,8 +140,19 @@ impl Transaction {
     /// Waits its turn, and returns whether that came within `patience`. It fails with 40P01 if it would deadlock.
     /// Dropping the future leaves the queue.
     pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode, patience: Option<Duration>) -> Result<bool> {
-        let object = object.into();
-        let is_granted = self.ask(|| Lock { link: self.link.id, txn: self.id, object, mode, patience }).await?;
+        self.lock_sparing(object.into(), mode, patience, &[]).await
+    }
+
+    /// The same for a session that can give up the `spare` locks. It is the one to get 40P01 if that would end a deadlock.
+    pub async fn lock_sparing(
+        &self,
+        object: Lockable,
+        mode: LockMode,
+        patience: Option<Duration>,
+        spare: &[ObjectId],
+    ) -> Result<bool> {
+        let request = || Lock { link: self.link.id, txn: self.id, object, mode, patience, spare: spare.to_vec() };
+        let is_granted = self.ask(request).await?;
         if is_granted {
             self.locks.lock().add(object, mode);
         }

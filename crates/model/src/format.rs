@@ -38,7 +38,11 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
-    enum Lockable { 0 => Object(0 => object: ObjectId), 1 => Advisory { 0 => key: i64, 1 => is_pair: bool } }
+    enum Lockable {
+        0 => Object(0 => object: ObjectId),
+        1 => Advisory { 0 => key: i64, 1 => is_pair: bool },
+        #[since(V3)] 220 => Compaction(0 => table: ObjectId),
+    }
     enum LockMode {
         0 => Append,
         1 => Modify,

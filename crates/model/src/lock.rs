@@ -13,6 +13,8 @@ pub enum Lockable {
         key: i64,
         is_pair: bool,
     },
+    /// The turn to compact a table.
+    Compaction(ObjectId),
 }
 
 impl From<ObjectId> for Lockable {

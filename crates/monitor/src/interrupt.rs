@@ -45,7 +45,7 @@ impl Handle {
         self.activity.lock()
     }
 
-    /// Whether its open transaction may hold locks.
+    /// Whether it may hold locks, be they its transaction's or advisory ones.
     pub fn is_writing(&self) -> bool {
         self.is_writing.load(Relaxed)
     }

@@ -2,6 +2,7 @@
 //!
 //! They outlast its transactions, so the leader knows them as the locks of a transaction of their own, the *holder*,
 //! which never writes. The leader knows which are held; how often, and until when, is counted here.
+//! When the leader is drained, the holder moves to its successor.
 //!
 //! Invariant: no statement begins, and nothing commits, once a lock that the session believes it holds has been lost.
 
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leader::{HeldLocks, LeaderHandle, Transaction};
-use model::{LockMode, Lockable, Result, SqlError, SqlState, TxnId};
+use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 
 /// Every release tells the leader all that is kept.
 const MOST_LOCKS: usize = 1000;
@@ -50,11 +51,12 @@ pub(crate) struct AdvisoryLocks {
 }
 
 impl AdvisoryLocks {
-    /// Returns whether it was granted within `patience`. `writer` is the session's other transaction.
+    /// Returns whether it was granted within `patience`. `writer` is the session's other transaction, with the locks
+    /// that it can spare.
     pub async fn lock(
         &mut self,
         leader: &LeaderHandle,
-        writer: Option<&Transaction>,
+        writer: Option<(&Transaction, &[ObjectId])>,
         lock: Lock,
         until: Until,
         patience: Option<Duration>,
@@ -66,12 +68,14 @@ impl AdvisoryLocks {
             }
             self.is_in_doubt = true;
             if self.holder.is_none() {
-                self.holder = Some(leader.begin().await?);
+                self.holder = Some(leader.begin_lock_holder().await?);
             }
-            if let Some(writer) = writer {
+            if let Some((writer, _)) = writer {
                 self.pair_with(writer).await?;
             }
-            if !self.holder.as_ref().expect("it has begun").lock(lock.key, lock.mode(), patience).await? {
+            let holder = self.holder.as_ref().expect("it has begun");
+            let spare = writer.map_or(&[][..], |(_, spare)| spare);
+            if !holder.lock_sparing(lock.key, lock.mode(), patience, spare).await? {
                 self.release_the_rest();
                 return Ok(false);
             }
@@ -88,6 +92,7 @@ impl AdvisoryLocks {
 
     /// It must be called before `writer` waits, or a deadlock by way of these locks would not be found.
     pub async fn pair_with(&mut self, writer: &Transaction) -> Result<()> {
+        self.holder.iter_mut().for_each(Transaction::move_to_successor);
         if let Some(holder) = self.holder.as_ref().filter(|_| self.partner != Some(writer.id())) {
             writer.pair_with(holder).await?;
             self.partner = Some(writer.id());
@@ -153,8 +158,24 @@ impl AdvisoryLocks {
         }
     }
 
+    /// Fails if the locks are known to be lost. During a drain that may not be known until the next leader is.
+    pub fn check_may_be_held(&mut self) -> Result<()> {
+        if self.holder.as_ref().is_some_and(Transaction::awaits_successor) {
+            return Ok(());
+        }
+        self.holder.iter_mut().for_each(Transaction::move_to_successor);
+        self.check_holder()
+    }
+
+    pub async fn check_are_held(&mut self) -> Result<()> {
+        if let Some(holder) = &mut self.holder {
+            holder.follow_leader().await;
+        }
+        self.check_holder()
+    }
+
     /// The locks are in the leader's memory. In PostgreSQL too, a session does not outlive its locks.
-    pub fn check_are_held(&self) -> Result<()> {
+    fn check_holder(&self) -> Result<()> {
         self.holder.as_ref().map_or(Ok(()), Transaction::check_is_open).map_err(|lost| {
             let message = "terminating connection because its advisory locks were lost in a failover";
             let ends_session = SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again.");

@@ -19,6 +19,7 @@
 //! | `login`, `parsing`, `copy_in`, `role_changes`, `temporary`, `xact_id` | one step each, which needs no session |
 
 mod advisory;
+mod conflict_locks;
 mod copy_in;
 mod identity;
 mod login;
@@ -39,5 +40,5 @@ pub use dispatch::{Field, Fields, Rows};
 pub use login::{Challenge, Demand, Entry, Login};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use parsing::Script;
-pub use session::{ENTRY_BYTES, Outcome, PortalStart, Prepared, Session, Tag};
+pub use session::{ENTRY_BYTES, Outcome, PortalStart, PortalUse, Prepared, Session, Tag};
 pub use warehouse::Warehouse;

@@ -14,6 +14,7 @@ use model::catalog::{CatalogChange, Premise, Relation, Table};
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
+use crate::conflict_locks::ConflictLocks;
 use crate::settings::Settings;
 use crate::written::Written;
 
@@ -46,6 +47,7 @@ pub(crate) struct Transaction {
     pub settings_before: Option<Settings>,
     /// Tables made ON COMMIT DROP, some of which may be gone already.
     pub dropped_at_commit: Vec<ObjectId>,
+    pub conflict_locks: ConflictLocks,
     /// What its changes to the catalog take for granted, each with how many changes came before its statement.
     premises: Vec<(usize, Premise)>,
     /// Under REPEATABLE READ, the first statement's snapshot.
@@ -72,6 +74,7 @@ impl Transaction {
             savepoints: Vec::new(),
             settings_before: None,
             dropped_at_commit: Vec::new(),
+            conflict_locks: ConflictLocks::default(),
             premises: Vec::new(),
             snapshot: None,
             has_read: false,
@@ -156,6 +159,22 @@ impl Transaction {
 
     pub(crate) fn locks(&self) -> HeldLocks {
         self.writer.as_ref().map(leader::Transaction::locks).unwrap_or_default()
+    }
+
+    pub(crate) fn has_unconfirmed_keys(&self) -> bool {
+        !self.work.unconfirmed.is_empty() || !self.conflict_locks.given_up().is_empty()
+    }
+
+    /// If a wait has ended in a deadlock, gives up the key locks of ON CONFLICT. Returns whether to wait again.
+    pub(crate) fn spare_key_locks_after(&mut self, error: &SqlError) -> bool {
+        let Some(writer) = self.writer.as_ref().filter(|_| error.state == SqlState::DEADLOCK_DETECTED) else {
+            return false;
+        };
+        let spare = self.conflict_locks.give_up();
+        if !spare.is_empty() {
+            writer.release_locks_since(&writer.locks().without(&spare));
+        }
+        !spare.is_empty()
     }
 
     /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Catalog, CatalogChange, Table, View};
+use model::catalog::{Catalog, CatalogChange, Sequence, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::Logical;
@@ -46,8 +46,8 @@ pub struct Bound {
     pub locks: Vec<(ObjectId, LockMode)>,
     /// The functions, views and foreign keys that gave it its meaning. It does not lock those.
     pub relied_on: Vec<ObjectId>,
-    /// A sequence that it gives a new counter, which must go on from where the old one stands.
-    pub continued_sequence: Option<ObjectId>,
+    /// The sequences that it gives new counters, which must go on from where the old ones stand.
+    pub continued_sequences: Vec<Arc<Sequence>>,
     /// Some are for FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
     /// Such as `table "t" does not exist, skipping`.
@@ -112,7 +112,7 @@ pub(crate) struct Binder<'a> {
     /// Whether the write that is being bound changes one row at most, and has made all of its calls by then.
     pub writes_one_row: bool,
     pub relied_on: Vec<ObjectId>,
-    pub continued_sequence: Option<ObjectId>,
+    pub continued_sequences: Vec<Arc<Sequence>>,
     pub locks_rows: bool,
     pub sequence_uses: SequenceUses,
     /// Set while a view, default or check is being defined.
@@ -167,7 +167,7 @@ impl<'a> Binder<'a> {
             updated_rows: Vec::new(),
             writes_one_row: false,
             relied_on: Vec::new(),
-            continued_sequence: None,
+            continued_sequences: Vec::new(),
             sequence_uses: SequenceUses::default(),
             recorder: None,
             modifiers: Modifiers::default(),
@@ -249,7 +249,7 @@ impl<'a> Binder<'a> {
             locks_rows: self.locks_rows && !self.locks.is_empty(),
             locks: self.locks,
             relied_on: self.relied_on,
-            continued_sequence: self.continued_sequence,
+            continued_sequences: self.continued_sequences,
             notices: self.notices,
             dropped_at_commit: self.dropped_at_commit,
             frozen: self.frozen,
@@ -388,8 +388,11 @@ impl<'a> Binder<'a> {
     }
 
     /// Has the statement begin by letting others add rows to a table that it would have locked exclusively. They may
-    /// need its sequences for that.
+    /// need its sequences for that, so it is not done if one of those must stand still.
     pub fn admit_appenders(&mut self, table: ObjectId) {
+        if !self.continued_sequences.is_empty() {
+            return;
+        }
         let is_needed = |id| id == table || self.environment.catalog().sequence(id).is_some();
         let exclusive = self.locks.iter_mut().filter(|(id, mode)| *mode == LockMode::Exclusive && is_needed(*id));
         exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);

@@ -2,7 +2,10 @@
 //!
 //! No part of a statement *reads* what another writes. But ON CONFLICT goes by the rows as they are now, so a key that an
 //! earlier part has freed is free, and one that it has taken is taken. Each write therefore returns its old and new keys
-//! too, after its RETURNING list. PostgreSQL runs a write that nothing reads last, so such a write is never earlier.
+//! too, after its RETURNING list.
+//!
+//! PostgreSQL runs the writes that have no such list last, from the last written to the first. That order shows only if one
+//! of them has ON CONFLICT, and only then is it followed.
 
 use expr::{Column, Expr};
 use itertools::Itertools;
@@ -13,6 +16,7 @@ use plan::logical::{CteId, Logical};
 
 use crate::orphans::pick;
 use crate::scope::Field;
+use crate::syntax::ast;
 
 #[derive(Default)]
 pub(crate) struct EarlierWrites {
@@ -21,7 +25,11 @@ pub(crate) struct EarlierWrites {
     latest: Option<ReturnedKeys>,
     /// Whether the write that is being bound is inside WITH.
     pub is_in_with: bool,
-    /// If it is an upsert there, each row as it was before. A row that was inserted stands for itself.
+    /// Whether it returns its keys for a later write.
+    pub returns_keys: bool,
+    /// Whether the writes without a RETURNING list have been put last.
+    pub has_last_writes: bool,
+    /// If it is an upsert that returns its keys, each row as it was before. A row that was inserted stands for itself.
     pub upserted: Option<Vec<Column>>,
 }
 
@@ -47,6 +55,19 @@ pub(crate) enum Keys {
     Taken,
 }
 
+/// The write that a WITH query is, if it has no RETURNING list.
+pub(crate) fn unread_write(cte: &ast::Cte) -> Option<&ast::Write> {
+    match &cte.query.body {
+        ast::Body::Write(write) if write.returning.is_none() => Some(write),
+        _ => None,
+    }
+}
+
+pub(crate) fn unread_upserts(with: &ast::With) -> impl Iterator<Item = &ast::Write> {
+    let writes = with.ctes.iter().filter_map(unread_write);
+    writes.filter(|write| matches!(write.action, ast::WriteAction::Insert { on_conflict: Some(_), .. }))
+}
+
 impl EarlierWrite {
     fn is_read_by(&self, plan: &Logical) -> bool {
         let mut is_read = false;
@@ -56,6 +77,11 @@ impl EarlierWrite {
 }
 
 impl EarlierWrites {
+    /// Whether the write that was bound last has returned its keys, and is yet to be defined.
+    pub fn has_undefined_write(&self) -> bool {
+        self.latest.is_some()
+    }
+
     /// Call for each WITH query. It takes the keys of a write out of its fields.
     pub fn define(&mut self, cte: CteId, plan: &Logical, fields: &mut Vec<Field>) {
         self.writes.iter_mut().filter(|write| write.is_read_by(plan)).for_each(|write| write.readers.push(cte));

@@ -279,7 +279,7 @@ impl Binder<'_> {
                 }
             });
             let before = match action {
-                _ if !self.earlier_writes.is_in_with => Vec::new(),
+                _ if !self.earlier_writes.returns_keys => Vec::new(),
                 UPDATE => branch.columns(&old),
                 _ => columns_of(&row.fields),
             };
@@ -287,7 +287,7 @@ impl Binder<'_> {
         }
         let (plan, mut values) = self.rejoin(split);
         let before = values.split_off(table.columns.len() + ordinals.len());
-        self.earlier_writes.upserted = self.earlier_writes.is_in_with.then_some(before);
+        self.earlier_writes.upserted = self.earlier_writes.returns_keys.then_some(before);
         let ordinals = values.split_off(table.columns.len());
         let order =
             order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();

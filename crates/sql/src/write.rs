@@ -18,6 +18,7 @@ use plan::{RowOrder, WindowFunction};
 use crate::binder::Binder;
 use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
+use crate::earlier_writes::unread_upserts;
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_expansion, is_null, not, round_time};
@@ -181,11 +182,16 @@ impl Binder<'_> {
         self.lock(table.id, mode);
         self.require_rights_for(&table, action);
         let is_for_client = self.may_write_in_with;
+        let is_of_same_table = |upsert: &ast::Write| upsert.table.last() == name.last();
+        let precedes_upsert = is_for_client
+            && !matches!(action, ast::WriteAction::Merge(_))
+            && with.iter().flat_map(unread_upserts).any(is_of_same_table);
         let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
                 let mut order = Vec::new();
                 let mut old = None;
                 binder.earlier_writes.is_in_with = !is_for_client;
+                binder.earlier_writes.returns_keys = !is_for_client || precedes_upsert;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
                         let is_ordered = is_for_client && returning.is_some();
@@ -214,7 +220,15 @@ impl Binder<'_> {
                     }
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
-                let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
+                let Some(items) = returning else {
+                    if !precedes_upsert && (is_for_client || !binder.earlier_writes.has_last_writes) {
+                        return Ok(binder.count_rows(plan));
+                    }
+                    let row = columns_of(&binder.level().sources[0].fields);
+                    let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
+                    let outputs = binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new);
+                    return Ok(Rows { plan, outputs });
+                };
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
                 let relied_on = binder.relied_on.len();
@@ -222,7 +236,7 @@ impl Binder<'_> {
                 // A function in RETURNING is called once the row has been written.
                 binder.writes_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);
-                if !is_for_client {
+                if !is_for_client || precedes_upsert {
                     let row = columns_of(&binder.level().sources[0].fields);
                     let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
                     outputs.extend(binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new));
@@ -235,7 +249,7 @@ impl Binder<'_> {
                 Ok(Rows { plan: Logical::Sort { input, keys: order }, outputs })
             })
         })?;
-        Ok((table, rows))
+        Ok((table, if precedes_upsert && returning.is_none() { self.count_rows(rows.plan) } else { rows }))
     }
 
     fn require_rights_for(&mut self, table: &Table, action: &ast::WriteAction) {

@@ -84,6 +84,35 @@ async fn a_deadlock_between_an_advisory_lock_and_a_table_lock_is_found() {
 }
 
 #[tokio::test]
+async fn advisory_locks_pass_from_each_drained_leader_to_the_next() {
+    let (cluster, [of_leader, first, second]) = three_sessions().await;
+    let hosts = coordinators(&cluster.status().await);
+    of_leader.run("SELECT pg_advisory_lock(3)").await;
+    first.run("SELECT pg_advisory_lock(1), pg_advisory_lock_shared(2)").await;
+    second.run("SELECT pg_advisory_lock(4), pg_advisory_lock_shared(2)").await;
+    // The sessions are idle through two handovers, after which one of them is left.
+    let mut drained = Vec::new();
+    for _ in 0..2 {
+        let [leader, ..] = coordinators(&cluster.await_health().await);
+        let host = format!("--host={leader}");
+        cluster.ledgerline(&["drain", &host]).await.unwrap();
+        cluster.ledgerline(&["undrain", &host]).await.unwrap();
+        drained.push(leader);
+    }
+    let (holder, own, other) = if drained.contains(&hosts[1]) { (second, 4, 1) } else { (first, 1, 4) };
+    let rival = cluster.connect().await;
+    let is_free = async |key: u32| rival.value(&format!("SELECT pg_try_advisory_xact_lock({key})")).await == "t";
+    for key in [3, other] {
+        eventually("a drained session's lock is free", async || is_free(key).await.then_some(())).await;
+    }
+    assert!(!is_free(own).await && !is_free(2).await);
+    holder.run(&format!("INSERT INTO a VALUES (0, 0); SELECT pg_advisory_unlock({own}), pg_advisory_lock(5)")).await;
+    assert!(is_free(own).await && !is_free(2).await && !is_free(5).await);
+    drop(holder);
+    eventually("the locks end with their session", async || is_free(2).await.then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_session_does_nothing_more_once_its_advisory_lock_was_lost_with_the_leader() {
     let (cluster, [_, of_session, of_transaction]) = three_sessions().await;
     of_session.run("SELECT pg_advisory_lock(1)").await;

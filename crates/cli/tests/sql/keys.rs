@@ -430,3 +430,50 @@ async fn a_wait_for_a_sequence_ends_with_lock_timeout_or_a_deadlock() {
     let errors = [drawn.err(), locked.err()];
     assert_eq!(errors.iter().flatten().map(sqlstate).collect::<Vec<_>>(), [Some("40P01")]);
 }
+
+#[tokio::test]
+async fn on_conflict_gives_up_its_key_lock_to_end_a_deadlock_and_fails_only_if_the_keys_meet() {
+    let (cluster, first, second) = two_sessions().await;
+    let watcher = cluster.connect().await;
+    first.run("CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE plain AS SELECT 0 AS n").await;
+    let upsert = |table: &str, id: u32| format!("INSERT INTO {table} (id) VALUES ({id}) ON CONFLICT DO NOTHING");
+    // `first` waits before `second` closes the cycle. Each commits as soon as it can.
+    let race = async |waits: String, closes: String| {
+        let outcome = async |session: &Session, sql: String| match session.try_rows(&format!("{sql}; COMMIT")).await {
+            Ok(_) => "committed".to_owned(),
+            Err(error) => sqlstate(&error).unwrap().to_owned(),
+        };
+        let close = async {
+            await_a_waiter(&watcher).await;
+            outcome(&second, closes).await
+        };
+        let mut outcomes: [_; 2] = tokio::join!(outcome(&first, waits), close).into();
+        outcomes.sort();
+        outcomes
+    };
+
+    first.run(&format!("BEGIN; {}", upsert("t", 201))).await;
+    second.run(&format!("BEGIN; {}", upsert("u", 202))).await;
+    assert_eq!(race(upsert("u", 201), upsert("t", 202)).await, ["committed", "committed"]);
+
+    for (id, lock) in [(203, "UPDATE plain SET n = n + 1"), (205, "SELECT pg_advisory_xact_lock(1)")] {
+        first.run(&format!("BEGIN; {}", upsert("t", id))).await;
+        second.run(&format!("BEGIN; {lock}")).await;
+        assert_eq!(race(lock.to_owned(), upsert("t", id + 1)).await, ["committed", "committed"]);
+    }
+
+    // A rollback to a savepoint does not bring the lock back, so the key is still checked.
+    first.run(&format!("BEGIN; {}; SAVEPOINT s", upsert("t", 207))).await;
+    second.run("BEGIN; UPDATE plain SET n = n + 1").await;
+    assert_eq!(
+        race("UPDATE plain SET n = 0; ROLLBACK TO s".to_owned(), upsert("t", 207)).await,
+        ["40001", "committed"]
+    );
+    assert_eq!(watcher.value("SELECT count(*), count(DISTINCT id) FROM t WHERE id > 200").await, "7|7");
+
+    // The same goes for a key that is a hint.
+    first.run("CREATE TABLE hinted (id int UNIQUE, n int) DISTRIBUTED RANDOMLY").await;
+    first.run(&format!("BEGIN; {}", upsert("hinted", 1))).await;
+    second.run("BEGIN; UPDATE plain SET n = n + 1").await;
+    assert_eq!(race("UPDATE plain SET n = 0".to_owned(), upsert("hinted", 1)).await, ["40001", "committed"]);
+}

@@ -99,6 +99,16 @@ impl Run {
 }
 
 impl SequenceOptions {
+    /// `clause` is the one that gives the value, or that could replace it.
+    pub fn check_bounds(&self, clause: &str, value: i64) -> crate::Result<()> {
+        let SequenceOptions { min, max, .. } = *self;
+        if (min..=max).contains(&value) {
+            return Ok(());
+        }
+        let message = format!("{clause} value ({value}) must be between MINVALUE ({min}) and MAXVALUE ({max})");
+        Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
+    }
+
     /// Moves the position on by `count` values, and returns them. They are fewer if the sequence ends first.
     pub fn advance(&self, position: &mut Position, count: u64) -> Vec<Run> {
         let step = i128::from(self.increment);

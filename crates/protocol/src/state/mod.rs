@@ -210,6 +210,11 @@ impl ClusterState {
         self.lineage.get(&term).copied()
     }
 
+    /// The last term before this one in which a leader served.
+    pub fn term_before(&self, term: Term) -> Option<Term> {
+        self.lineage.range(..term).next_back().map(|(earlier, _)| *earlier)
+    }
+
     /// Whether this log knows everything that a copy holds, however old.
     pub fn knows(&self, watermark: Watermark) -> bool {
         self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))

@@ -92,11 +92,21 @@ impl Session {
         };
         let only_tries = name.starts_with("pg_try_");
         let patience = if only_tries { Some(Duration::ZERO) } else { self.settings.timeout("lock_timeout") };
-        let writer = self.transaction.as_ref().and_then(|transaction| transaction.begun_writer());
         // This session may have just freed the same lock, by ending an earlier holder.
         self.advisory.await_releases(&self.leader).await;
+        self.handle.set_writing(true);
         self.handle.activity().waits_for_lock = true;
-        let outcome = self.advisory.lock(&self.leader, writer, lock, until, patience).await;
+        let outcome = loop {
+            let transaction = self.transaction.as_mut().expect("a statement has begun");
+            let spare = transaction.conflict_locks.spare();
+            let writer = transaction.begun_writer().map(|writer| (writer, &spare[..]));
+            match self.advisory.lock(&self.leader, writer, lock, until, patience).await {
+                Err(error) if transaction.spare_key_locks_after(&error) => {
+                    transaction.writer().await?.await_releases().await?;
+                }
+                outcome => break outcome,
+            }
+        };
         self.handle.activity().waits_for_lock = false;
         match outcome {
             // Only a leader of an older build lets a try wait.

@@ -55,7 +55,7 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
-        if self.transaction.as_ref().is_some_and(|transaction| !transaction.work.unconfirmed.is_empty()) {
+        if self.transaction.as_ref().is_some_and(Transaction::has_unconfirmed_keys) {
             // A procedure's COMMIT is part of the CALL, whose time is already running.
             if !self.routines.is_running() {
                 self.arm();
@@ -76,7 +76,7 @@ impl Session {
         }
         // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
         let may_commit = async {
-            self.advisory.check_are_held()?;
+            self.advisory.check_are_held().await?;
             self.layout_change.propose().await
         };
         if let Err(error) = may_commit.await {
@@ -126,7 +126,7 @@ impl Session {
         // A statement that was abandoned may still be running.
         self.assignments = Assignments::default();
         self.layout_change = PendingLayoutChange::default();
-        self.handle.set_writing(false);
+        self.handle.set_writing(self.advisory.holds_any());
         self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;
         self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));

@@ -38,6 +38,11 @@ struct Called {
     memory: Vec<Reservation>,
 }
 
+pub(super) fn transaction_has_failed() -> SqlError {
+    let message = "current transaction is aborted, commands ignored until end of transaction block";
+    SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message)
+}
+
 impl Session {
     pub async fn parse(&mut self, sql: &str) -> Result<Script> {
         self.arm();
@@ -252,9 +257,7 @@ impl Session {
                 }
                 continue;
             }
-            if let Some(sequence) = bound.continued_sequence {
-                self.continue_sequence(sequence, &bound.statement).await?;
-            }
+            Box::pin(self.continue_sequences(&bound.continued_sequences)).await?;
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
             }
@@ -294,13 +297,13 @@ impl Session {
         if self.open_transaction().has_failed
             && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_)))
         {
-            let message = "current transaction is aborted, commands ignored until end of transaction block";
-            return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
+            return Err(transaction_has_failed());
         }
-        if matches!(statement, Some(Statement::Rollback)) { Ok(()) } else { self.advisory.check_are_held() }
+        if matches!(statement, Some(Statement::Rollback)) { Ok(()) } else { self.advisory.check_may_be_held() }
     }
 
     pub(super) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+        self.advisory.check_are_held().await?;
         if let Some(view) = self.portal_view.take() {
             return Ok(view);
         }
@@ -309,7 +312,7 @@ impl Session {
         }
         let view = self.open_transaction().view_for(statement).await?;
         // The snapshot may have waited out an election.
-        self.advisory.check_are_held()?;
+        self.advisory.check_are_held().await?;
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
         let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
@@ -376,15 +379,26 @@ impl Session {
     }
 
     pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
+        loop {
+            match self.take_locks_once(locks).await {
+                Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// After 40P01, the caller is to give up the key locks that it can spare, and to begin again.
+    pub(super) async fn take_locks_once(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
         self.open_transaction().writer().await?;
         self.update_sequences_of_running_queries();
         let transaction = self.transaction.as_mut().expect("a statement has begun");
+        let spare = transaction.conflict_locks.spare();
         let writer = transaction.writer().await?;
         self.advisory.pair_with(writer).await?;
         for &(object, mode) in locks {
-            if !writer.lock(object, mode, patience).await? {
+            if !writer.lock_sparing(object.into(), mode, patience, &spare).await? {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
             }
         }

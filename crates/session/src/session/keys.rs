@@ -2,11 +2,13 @@
 //!
 //! A check reads the latest snapshot, whatever the isolation level, and the transaction's own rows. It cannot see those
 //! of other open transactions. So writers do not wait for each other, and the first to commit wins: each takes the table's
-//! *key lock* before its COMMIT, and checks again if anything has committed since it last did.
+//! *key lock* before its COMMIT, and checks again if anything has committed since it last did. ON CONFLICT takes the lock
+//! before its snapshot instead, and needs no check unless it [gives the lock up](crate::conflict_locks).
 //!
 //! Invariant: a transaction that commits new values of a key has checked them against every earlier commit, and has held
 //! the key lock since the snapshot of that check.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use plan::logical::Recent;
 use sql::{Assertion, Target};
 
 use super::Session;
+use crate::conflict_locks::ConflictLock;
 use crate::written::Written;
 
 /// So many rows are checked in a moment.
@@ -34,6 +37,11 @@ impl Session {
             Arc::make_mut(work).unconfirmed.entry(root).or_default().has_deleted_since = true;
         }
         let first = written.statements.iter().map(|(statement, _)| *statement).min();
+        let conflict_keys: Vec<_> = table.keys().filter(|key| target.conflict_keys.contains(&key.id)).collect();
+        if let Some(lock) = conflict_keys.first().map(|key| table.key_lock().unwrap_or(key.id)) {
+            let covers_hints = conflict_keys.iter().any(|key| !table.enforces(key));
+            self.open_transaction().conflict_locks.note(root, lock, covers_hints, rows);
+        }
         let (Some(first), Some(key_lock)) = (first, table.key_lock().filter(|_| !keys.is_empty())) else {
             return Ok(false);
         };
@@ -84,14 +92,31 @@ impl Session {
 
     /// The last step before COMMIT.
     pub(super) async fn confirm_keys(&mut self) -> Result<()> {
-        let unconfirmed = self.open_transaction().work.unconfirmed.clone();
-        if unconfirmed.is_empty() {
+        if !self.open_transaction().has_unconfirmed_keys() {
             return Ok(());
         }
+        let unconfirmed = self.open_transaction().work.unconfirmed.clone();
         let catalog = self.open_transaction().latest_view().await?.catalog;
         let table_of = |id: ObjectId| catalog.get(id).and_then(|relation| relation.as_table());
-        self.take_key_locks(unconfirmed.keys().filter_map(|id| table_of(*id)?.key_lock()).collect()).await?;
+        let given_up = loop {
+            let given_up = self.open_transaction().conflict_locks.given_up();
+            let mut locks: BTreeSet<_> = unconfirmed.keys().filter_map(|id| table_of(*id)?.key_lock()).collect();
+            locks.extend(given_up.iter().filter_map(|(id, it)| Some(table_of(*id)?.key_lock().unwrap_or(it.lock))));
+            match self.take_key_locks(locks.into_iter().collect()).await {
+                Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                outcome => break outcome.map(|()| given_up)?,
+            }
+        };
+        self.open_transaction().conflict_locks.keep_all();
         let view = self.open_transaction().latest_view().await?;
+        for (id, ConflictLock { covers_hints, rows, .. }) in given_up {
+            let Some(table) = table_of(id) else { continue };
+            let own_rows = Recent { since: Since::Statement(StatementNumber(0)), estimated_rows: rows };
+            let keys: Vec<_> = table.keys().filter(|key| covers_hints || table.enforces(key)).collect();
+            for key in keys {
+                self.check_key(table, key, Some(own_rows), None, &view).await.map_err(as_unseen_conflict)?;
+            }
+        }
         for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since }) in unconfirmed {
             let Some(table) = table_of(id) else { continue };
             let own_rows = Recent { since: Since::Statement(StatementNumber(0)), estimated_rows: rows };
@@ -113,7 +138,10 @@ impl Session {
     async fn take_key_locks(&mut self, mut locks: Vec<ObjectId>) -> Result<()> {
         let kept = self.open_transaction().locks();
         while let Some(&first) = locks.first() {
-            self.wait_for_lock(first, LockMode::Modify).await?;
+            self.handle.activity().waits_for_lock = true;
+            let outcome = self.take_locks_once(&[(first, LockMode::Modify)]).await;
+            self.handle.activity().waits_for_lock = false;
+            outcome?;
             let writer = self.open_transaction().writer().await?;
             let mut taken = 1;
             while taken < locks.len() && writer.lock(locks[taken], LockMode::Modify, Some(Duration::ZERO)).await? {

@@ -49,7 +49,7 @@ use model::{Result, RoleId, SqlError, SqlState, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
-pub use self::portals::PortalStart;
+pub use self::portals::{PortalStart, PortalUse};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;

@@ -3,16 +3,20 @@
 //! As in PostgreSQL, a portal's query sees what had been written at its Bind, with the rights and the search path of
 //! that moment. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
+//! Portals and cursors share their names. A portal that SQL fetches from hands its rows to a cursor, and Execute can read any cursor.
+//!
 //! Invariant: a cursor never goes on past rows that a failed statement took from it.
 
 use std::sync::Arc;
 
-use dispatch::{Field, Fields, ReadView};
+use dispatch::{Field, Fields, ReadView, Rows};
 use model::catalog::{CatalogChange, Relation};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
+use monitor::TransactionStatus as Status;
 use sql::{Fetch, Parsed, Statement};
 
-use super::{Outcome, Prepared, Session};
+use super::execute::transaction_has_failed;
+use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session};
 use crate::copy_in::CopySource;
 
 /// What a portal keeps of the moment of its Bind.
@@ -24,6 +28,30 @@ pub struct PortalStart {
     names: Option<Names>,
     transactions_ended: u64,
     savepoints_before: u64,
+}
+
+/// What a statement does with a name that a portal may have.
+pub enum PortalUse {
+    Declare(String),
+    Fetch {
+        name: String,
+        returns_rows: bool,
+    },
+    /// `None` closes them all.
+    Close(Option<String>),
+}
+
+impl PortalUse {
+    pub fn of(parsed: &Parsed) -> Option<PortalUse> {
+        match parsed.as_session_statement() {
+            Some(Statement::Fetch(Fetch { cursor, skip, .. })) => {
+                Some(PortalUse::Fetch { name: cursor, returns_rows: !skip })
+            }
+            Some(Statement::Close(name)) => Some(PortalUse::Close(name)),
+            Some(Statement::DiscardAll) => Some(PortalUse::Close(None)),
+            _ => parsed.declared_cursor().map(|name| PortalUse::Declare(name.to_owned())),
+        }
+    }
 }
 
 /// How a query's names are looked up, and whose rights to them are checked.
@@ -122,6 +150,43 @@ impl Session {
             self.fetching = Some(cursor);
         }
         Ok(())
+    }
+
+    /// Fails with 25P02 if the transaction has failed, unless the statement ends that state.
+    pub fn check_may_execute(&self, parsed: &Parsed) -> Result<()> {
+        let is_exit = |it| matches!(it, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_));
+        if self.status() == Status::Failed && !parsed.as_session_statement().is_some_and(is_exit) {
+            return Err(transaction_has_failed());
+        }
+        Ok(())
+    }
+
+    /// Makes the rest of a portal's rows a cursor of the same name, which ends when the portal would.
+    pub fn adopt_portal(&mut self, name: &str, rows: Rows, start: &PortalStart) -> Result<()> {
+        let cursor = Cursor {
+            rows,
+            held_since: None,
+            savepoints_before: start.savepoints_before,
+            assignments: self.assignments.clone(),
+            has_failed: false,
+            _memory: self.memory.require(ENTRY_BYTES)?,
+        };
+        self.cursors.insert(name.to_owned(), cursor);
+        Ok(())
+    }
+
+    /// The protocol's Execute of a cursor. `None` asks for all of its rows.
+    pub async fn execute_cursor(&mut self, name: &str, rows: Option<u64>) -> Result<Outcome> {
+        self.adopt_assignments().await?;
+        self.arm();
+        self.begin_statement(None)?;
+        self.guard()
+            .run(self.run_on_session(Statement::Fetch(Fetch { cursor: name.to_owned(), rows, skip: false })))
+            .await
+    }
+
+    pub fn close_cursor(&mut self, name: &str) {
+        self.cursors.remove(name);
     }
 
     /// Returns the test of whether a portal is still open. Every portal must be put to it, after each message.

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use leader::Drawer;
-use model::catalog::{CatalogChange, Relation};
-use model::{ObjectId, Result};
-use sql::Statement;
+use model::Result;
+use model::catalog::Sequence;
 
 use super::Session;
 
@@ -26,15 +25,14 @@ impl Session {
         }
     }
 
-    /// Call before a statement gives this sequence a new counter, which is to go on from the old one.
-    pub(super) async fn continue_sequence(&mut self, id: ObjectId, statement: &Statement) -> Result<()> {
-        let Statement::Define { changes, .. } = statement else { return Ok(()) };
-        self.update_own_sequences();
-        let last = changes.iter().rev().find_map(|change| match change {
-            CatalogChange::Replace { new: Relation::Sequence(new), .. } if new.id == id => Some(new),
-            _ => None,
-        });
-        let Some(new) = last else { return Ok(()) };
-        self.own_sequences.continue_as(new, &self.leader).await
+    /// Call before a statement gives these sequences new counters, which are to go on from the old ones.
+    pub(super) async fn continue_sequences(&mut self, sequences: &[Arc<Sequence>]) -> Result<()> {
+        if !sequences.is_empty() {
+            self.update_own_sequences();
+        }
+        for new in sequences {
+            self.own_sequences.continue_as(new, &self.leader).await?;
+        }
+        Ok(())
     }
 }

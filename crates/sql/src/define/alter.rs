@@ -323,7 +323,7 @@ impl Binder<'_> {
         }
         self.describing().default_of(&table.columns[position])?;
         if let Some((sequence, _)) = table.identity(old.number) {
-            self.change_sequence(sequence, &SequenceClauses { ty: Some(ty), ..SequenceClauses::default() })?;
+            self.change_sequence(sequence, &SequenceClauses { ty: Some(ty), ..SequenceClauses::default() }, false)?;
         }
         let key = table.keys().filter(|key| key.columns.contains(&old.number)).find_map(|index| index.key);
         key.map_or(Ok(()), |key| prepare_key_columns(table, &[old.number], Key { kind: KeyKind::Index, ..key }))

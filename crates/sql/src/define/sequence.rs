@@ -55,17 +55,15 @@ fn options(old: Option<SequenceOptions>, ty: Type, clauses: &SequenceClauses) ->
         return invalid(format!("MINVALUE ({min}) must be less than MAXVALUE ({max})"));
     }
     let start = clauses.start.or(old.map(|old| old.start)).unwrap_or(if increment > 0 { min } else { max });
-    for (word, value) in [("START", start), ("RESTART", clauses.restart.flatten().unwrap_or(start))] {
-        if !(min..=max).contains(&value) {
-            return invalid(format!("{word} value ({value}) must be between MINVALUE ({min}) and MAXVALUE ({max})"));
-        }
-    }
     let cache = clauses.cache.or(old.map(|old| old.cache)).unwrap_or(1);
     if cache <= 0 {
         return invalid(format!("CACHE ({cache}) must be greater than zero"));
     }
     let cycles = clauses.cycles.or(old.map(|old| old.cycles)).unwrap_or(false);
-    Ok(SequenceOptions { ty, start, increment, min, max, cache, cycles })
+    let options = SequenceOptions { ty, start, increment, min, max, cache, cycles };
+    options.check_bounds("START", start)?;
+    options.check_bounds("RESTART", clauses.restart.flatten().unwrap_or(start))?;
+    Ok(options)
 }
 
 /// The default of a `serial` column. The sequence is too new to be found by its name.
@@ -132,10 +130,7 @@ impl Binder<'_> {
                 let SequenceClauses { ty, start, increment, min, max, cache, cycles, .. } = clauses;
                 let has_numbers = [start, increment, cache].iter().any(|it| it.is_some()) || min.or(*max).is_some();
                 // As in PostgreSQL, a rollback then undoes what the transaction has done to the count since.
-                if clauses.restart.is_none() && (has_numbers || ty.is_some() || cycles.is_some()) {
-                    self.continued_sequence = Some(old.id);
-                }
-                self.change_sequence(old.id, clauses)?;
+                self.change_sequence(old.id, clauses, has_numbers || ty.is_some() || cycles.is_some())?;
                 clauses.owned_by.as_ref().map_or(Ok(()), |column| self.set_owning_column(old.id, column))?;
             }
             Some(other) => return Err(wrong_kind(other.name(), "sequence")),
@@ -143,15 +138,28 @@ impl Binder<'_> {
         Ok(self.defined("ALTER SEQUENCE"))
     }
 
-    pub(super) fn change_sequence(&mut self, id: ObjectId, clauses: &SequenceClauses) -> Result<()> {
+    /// `has_new_counter` asks for one even if the present value is sure to be within the new bounds.
+    pub(super) fn change_sequence(
+        &mut self,
+        id: ObjectId,
+        clauses: &SequenceClauses,
+        has_new_counter: bool,
+    ) -> Result<()> {
         let old = self.catalog.sequence(id).cloned().ok_or_else(|| SqlError::internal("an owned sequence is gone"))?;
         let mut new = Sequence::clone(&old);
         new.options = options(Some(old.options), clauses.ty.unwrap_or(old.options.ty), clauses)?;
+        let narrows = new.options.min > old.options.min || new.options.max < old.options.max;
+        // An earlier part of the statement may have continued the sequence, or made or restarted it.
+        let was_continued = self.continued_sequences.extract_if(.., |it| it.id == id).count() > 0;
+        let is_unused = self.environment.catalog().sequence(id).is_none_or(|it| it.counter() != old.counter());
         if let Some(first) = clauses.restart {
             new.first = first.unwrap_or(new.options.start);
-        }
-        if clauses.restart.is_some() || self.continued_sequence == Some(id) {
             new.generation = self.environment.fresh_id();
+        } else if is_unused && !was_continued {
+            new.options.check_bounds("RESTART", new.first)?;
+        } else if was_continued || narrows || has_new_counter {
+            new.generation = self.environment.fresh_id();
+            self.continued_sequences.push(Arc::new(new.clone()));
         }
         self.replace(Relation::Sequence(old), Relation::Sequence(Arc::new(new)))
     }
@@ -213,7 +221,7 @@ impl Binder<'_> {
         for owned in table.sequences.iter_mut().filter(|owned| owned.sequence == sequence) {
             owned.identity = given.identity.or(owned.identity);
         }
-        self.change_sequence(sequence, &given.clauses)
+        self.change_sequence(sequence, &given.clauses, false)
     }
 
     /// Brings a table's sequences into line with a change that has been made to it.

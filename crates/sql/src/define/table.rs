@@ -333,7 +333,11 @@ impl Binder<'_> {
             };
             for owned in old.sequences.iter().filter(|_| restarts_identity) {
                 self.require_owner(owned.sequence)?;
-                self.change_sequence(owned.sequence, &SequenceClauses { restart: Some(None), ..Default::default() })?;
+                self.change_sequence(
+                    owned.sequence,
+                    &SequenceClauses { restart: Some(None), ..Default::default() },
+                    true,
+                )?;
             }
             let new = self.emptied(&old);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;

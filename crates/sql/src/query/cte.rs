@@ -11,6 +11,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::earlier_writes::{unread_upserts, unread_write};
 use crate::refusal::refuse;
 use crate::scope::{Cte, Field, NotYet, Source, columns_of, rename_fields};
 use crate::syntax::{ast, syntax_error};
@@ -43,8 +44,15 @@ impl Binder<'_> {
             self.declare_cte(&cte.alias.name, Err(NotYet::DefinedLater));
         }
         let mut definitions = Vec::new();
-        for ast::Cte { alias, query, materialized } in ctes {
+        let puts_unread_last = may_write && with.into_iter().flat_map(unread_upserts).next().is_some();
+        let mut last_writes = Vec::new();
+        for cte @ ast::Cte { alias, query, materialized } in ctes {
             self.count_join()?;
+            if let Some(write) = unread_write(cte).filter(|_| puts_unread_last) {
+                last_writes.push((write, self.ctes.len()));
+                self.declare_cte(&alias.name, Err(NotYet::ReturnsNothing));
+                continue;
+            }
             let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
             let rows = match write {
                 Some(write) if may_write => self.write_in_with(write),
@@ -69,6 +77,19 @@ impl Binder<'_> {
         }
         let mut rows = bind(self)?;
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
+        if puts_unread_last && self.earlier_writes.has_undefined_write() {
+            let (id, plan, fields) = self.define_write(rows)?;
+            definitions.push((id, plan, false, true));
+            let (scan, fields) = self.scan_cte(id, "written", fields);
+            rows = Rows::new(scan, fields);
+        }
+        for (write, visible) in last_writes.into_iter().rev() {
+            self.ctes.truncate(visible);
+            self.earlier_writes.has_last_writes = true;
+            let written = self.write_in_with(write)?;
+            let (id, plan, _) = self.define_write(written)?;
+            definitions.push((id, plan, false, true));
+        }
         self.ctes.truncate(in_scope);
         for (id, definition, materialized, writes) in definitions.into_iter().rev() {
             match count_scans(&rows.plan, id) {
@@ -81,6 +102,13 @@ impl Binder<'_> {
             }
         }
         Ok(rows)
+    }
+
+    fn define_write(&mut self, rows: Rows) -> Result<(CteId, Logical, Vec<Field>)> {
+        let (plan, mut fields) = self.materialize(rows)?;
+        let id = self.columns.add_cte();
+        self.earlier_writes.define(id, &plan, &mut fields);
+        Ok((id, plan, fields))
     }
 
     fn declare_cte(&mut self, name: &str, rows: Result<(CteId, Vec<Field>), NotYet>) {
@@ -98,6 +126,11 @@ impl Binder<'_> {
                 SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             }
         })?;
+        let (scan, fields) = self.scan_cte(id, name, defined);
+        Ok(Some((scan, Source { name: vec![name.to_owned()], ..Source::anonymous(fields) })))
+    }
+
+    fn scan_cte(&mut self, cte: CteId, name: &str, defined: Vec<Field>) -> (Logical, Vec<Field>) {
         let mut columns = Vec::new();
         let mut fields = Vec::new();
         for field in defined {
@@ -105,10 +138,7 @@ impl Binder<'_> {
             columns.push((column, field.column.id));
             fields.push(Field { name: field.name.clone(), column });
         }
-        Ok(Some((
-            Logical::CteScan { cte: id, columns },
-            Source { name: vec![name.to_owned()], ..Source::anonymous(fields) },
-        )))
+        (Logical::CteScan { cte, columns }, fields)
     }
 
     /// A definition under WITH RECURSIVE, which may turn out not to use itself.

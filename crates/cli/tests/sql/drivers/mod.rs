@@ -18,6 +18,11 @@ const TRANSFORMERS: &str = "target/transformers";
 
 fn java(program: &str, dsn: &str, options: &str) -> Command {
     let (user, address) = dsn.trim_start_matches("postgresql://").split_once('@').unwrap();
+    let address = address.split('?').next().unwrap();
+    java_with_url(program, &format!("jdbc:postgresql://{address}?user={user}{options}"))
+}
+
+fn java_with_url(program: &str, url: &str) -> Command {
     let mut command = Command::new("java");
     command.current_dir(REPOSITORY).args([
         "-Dfile.encoding=UTF-8",
@@ -25,7 +30,7 @@ fn java(program: &str, dsn: &str, options: &str) -> Command {
         "-cp",
         JDBC_DRIVER,
     ]);
-    command.arg(format!("{PROGRAMS}/{program}")).arg(format!("jdbc:postgresql://{address}?user={user}{options}"));
+    command.arg(format!("{PROGRAMS}/{program}")).arg(url);
     command.kill_on_drop(true);
     command
 }
@@ -72,7 +77,7 @@ async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
     /// The minute in which service resumes, and as long again for a busy machine to finish the batches.
     const PATIENCE: Duration = Duration::from_secs(120);
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
-    let mut command = java("JdbcFailover.java", &cluster.dsn(), "&targetServerType=primary");
+    let mut command = java_with_url("JdbcFailover.java", &(cluster.config().jdbc_url() + "&targetServerType=primary"));
     let mut writer = command.stdout(Stdio::piped()).spawn().expect("java");
     let mut said = BufReader::new(writer.stdout.take().unwrap()).lines();
     assert_eq!(said.next_line().await.unwrap().as_deref(), Some("writing"));

@@ -1,0 +1,59 @@
+//! The key locks that a transaction has taken for ON CONFLICT.
+//!
+//! Such a lock stands for every key of its table, so transactions can deadlock on it though their keys differ. Then one of
+//! them gives it up, and checks its rows before COMMIT as a plain writer does. That fails only if the keys did meet.
+//!
+//! Invariant: once a lock has been given up, its table is checked at COMMIT, whatever is rolled back to a savepoint meanwhile.
+
+use std::collections::BTreeMap;
+
+use model::ObjectId;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ConflictLock {
+    pub lock: ObjectId,
+    /// Whether a statement has gone by keys that are hints.
+    pub covers_hints: bool,
+    /// About how many rows were written under it.
+    pub rows: u64,
+    is_held: bool,
+    was_given_up: bool,
+}
+
+/// By the table, or the root of its partitions.
+#[derive(Default)]
+pub(crate) struct ConflictLocks(BTreeMap<ObjectId, ConflictLock>);
+
+impl ConflictLocks {
+    pub fn note(&mut self, table: ObjectId, lock: ObjectId, covers_hints: bool, rows: u64) {
+        let new = ConflictLock { lock, covers_hints, rows: 0, is_held: true, was_given_up: false };
+        let known = self.0.entry(table).or_insert(new);
+        known.lock = lock;
+        known.covers_hints |= covers_hints;
+        known.rows += rows;
+        known.is_held = true;
+    }
+
+    /// The locks that may be given up.
+    pub fn spare(&self) -> Vec<ObjectId> {
+        self.0.values().filter(|it| it.is_held).map(|it| it.lock).collect()
+    }
+
+    /// Returns the locks that are now to be released.
+    pub fn give_up(&mut self) -> Vec<ObjectId> {
+        let spare = self.spare();
+        for known in self.0.values_mut() {
+            known.was_given_up |= std::mem::take(&mut known.is_held);
+        }
+        spare
+    }
+
+    /// From now on, the locks that are held stay so.
+    pub fn keep_all(&mut self) {
+        self.0.values_mut().for_each(|known| known.is_held = false);
+    }
+
+    pub fn given_up(&self) -> BTreeMap<ObjectId, ConflictLock> {
+        self.0.iter().filter(|(_, it)| it.was_given_up).map(|(table, it)| (*table, *it)).collect()
+    }
+}
