@@ -6,7 +6,8 @@
 Ledgerline locks tables where PostgreSQL locks rows, so a step may wait longer, and its session's later steps wait with it. A
 permutation therefore passes if PostgreSQL gives the same either for the steps as they are written, or in the order in which Ledgerline
 ended them. A step that Ledgerline refuses (0A000), or fails with a retryable error, is made to fail on PostgreSQL too, so that the
-rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses.
+rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses, or a
+setting that Ledgerline lacks. PostgreSQL is not given the setup's foreign keys.
 
 It prints each difference and the count of each verdict, and exits with 1 if a spec differs that isolation-differences.txt does not list.
 The specs' expected outputs are not used. PostgreSQL is used by a role that is no superuser.
@@ -87,17 +88,19 @@ class Spec:
 
 
 def ask(connection, sql):
-    """The tag and the rows, in any order, of the last statement. Or else the SQLSTATE."""
+    """The tag and the rows, in any order, of the last statement, but no plan. Or else the SQLSTATE."""
+    if connection.closed:
+        return "lost"
     result = connection.pgconn.exec_(sql.encode())
     if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
         return (result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) or b"lost").decode()
     rows = [tuple(result.get_value(row, column) for column in range(result.nfields)) for row in range(result.ntuples)]
-    return result.command_status, sorted(rows, key=repr)
+    return result.command_status, [] if result.command_status == b"EXPLAIN" else sorted(rows, key=repr)
 
 
 class Server:
-    def __init__(self, dsn):
-        self.dsn = dsn
+    def __init__(self, dsn, enforces_foreign_keys):
+        self.dsn, self.enforces_foreign_keys = dsn, enforces_foreign_keys
         self.control = self.connect()
 
     def connect(self):
@@ -123,6 +126,10 @@ class Server:
         """`steps` are each a number and a name. Returns their answers by number, in the order of their ends, and then the tables."""
         for statement in spec.setup:
             ask(self.control, statement)
+        # Ledgerline's foreign keys are hints.
+        for table, key in self.control.execute("SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE contype = 'f'").fetchall():
+            if self.enforces_foreign_keys:
+                ask(self.control, f"ALTER TABLE {table} DROP CONSTRAINT {key}")
         for (role,) in self.control.execute("SELECT rolname FROM pg_roles WHERE rolname LIKE 'regress%'").fetchall():
             ask(self.control, f"GRANT {role} TO ledgerline")
         answers, running, due = {}, {}, list(steps)
@@ -166,17 +173,19 @@ class Server:
 
 
 def keep_portable_setup(spec, ours, theirs):
-    """Returns whether any table is left."""
     kept = []
     for statement in spec.setup:
         if not isinstance(ask(ours.control, statement), str):
             if not isinstance(ask(theirs.control, statement), str):
                 kept.append(statement)
-    has_tables = bool(ours.tables()) or len(kept) == len(spec.setup)
     spec.setup = kept
     for server in (ours, theirs):
         server.empty(spec)
-    return has_tables
+
+
+def without_unknown_settings(text, ours):
+    is_known = lambda setting: ask(ours.control, f"SHOW {setting}") != "42704"
+    return re.sub(r"(?<=[{;])\s*SET (?:LOCAL )?(\w+_\w+) *(?:=|TO) *[^;}]+(?:;|(?=}))", lambda it: it[0] if is_known(it[1]) else "", text, flags=re.IGNORECASE)
 
 
 def compare(spec, names, ours, theirs):
@@ -189,6 +198,11 @@ def compare(spec, names, ours, theirs):
     verdict = "refused" if REFUSED in failures.values() else "retryable" if failures else "same"
     if got == (expected := theirs.run(spec, steps, failures)):
         return verdict, []
+    # Of two writers of one key, the second hears at its COMMIT, where PostgreSQL has it wait and fail.
+    tables = [key for key in got if isinstance(key, str)]
+    losers = lambda answers: {spec.steps[name][0] for number, name in steps if answers[number] == "23505"}
+    if losers(got) and losers(got) == losers(expected) and all(got[key] == expected.get(key) for key in tables):
+        return "same, with 23505 at COMMIT", []
     ends = [steps[number] for number in got if isinstance(number, int)]
     if ends != steps and got == (expected := theirs.run(spec, ends, failures)):
         return f"{verdict}, after waiting", []
@@ -212,19 +226,19 @@ def main():
     with servers.ledgerline(args) as cluster, servers.postgres() as superuser_dsn:
         with psycopg.connect(superuser_dsn, autocommit=True) as superuser:
             superuser.execute("CREATE ROLE ledgerline LOGIN CREATEROLE IN ROLE pg_read_all_stats")
-            superuser.execute("GRANT SET ON PARAMETER deadlock_timeout TO ledgerline")
             superuser.execute("CREATE DATABASE ledgerline OWNER ledgerline")
-        ours, theirs = Server(cluster.dsn), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline")
+        ours, theirs = Server(cluster.dsn, False), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline", True)
         for file in sorted(file for file in args.specs.glob("*.spec") if not args.only or file.stem in args.only):
-            spec, verdicts = Spec(file.read_text()), Counter()
-            for names in spec.permutations(args.most) if keep_portable_setup(spec, ours, theirs) else []:
+            spec, verdicts = Spec(without_unknown_settings(file.read_text(), ours)), Counter()
+            keep_portable_setup(spec, ours, theirs)
+            for names in spec.permutations(args.most):
                 verdict, lines = compare(spec, names, ours, theirs)
                 if lines and file.stem in listed:
                     verdict = "listed"
                 elif lines:
                     print(f"{file.stem}: {' '.join(names)}", *lines, sep="\n    ")
                 verdicts[verdict] += 1
-            print(f"== {file.stem}: {dict(verdicts) or 'its tables cannot be made'}", flush=True)
+            print(f"== {file.stem}: {dict(verdicts)}", flush=True)
             totals += verdicts
         faults = cluster.panics() + ["a process died"] * cluster.has_lost_a_process()
     print(dict(totals), *faults, sep="\n")

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use model::catalog::{Partitioning, Table};
-use model::{LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
 use model::{StatementNumber, StorageId, TxnId};
 use protocol::Compact;
 use rand::seq::SliceRandom;
@@ -178,6 +178,14 @@ impl Leader {
                 }
             }
         }
+    }
+
+    /// For each segment, the latest commit so far that may have been a sort. The log does not say which were.
+    pub(crate) fn possible_sorts(&self) -> Vec<(SegmentId, CommitNumber)> {
+        let state = &self.applied().state;
+        let ordered = state.catalog().tables().filter(|table| !table.clustering_key().is_empty());
+        let segments = (0..ordered.map(|table| table.segments).max().unwrap_or(0)).map(SegmentId);
+        segments.map(|segment| (segment, state.last_commit(segment))).collect()
     }
 
     /// Whether the background must leave the table alone, so that a switchover gets its turn.

@@ -291,6 +291,7 @@ impl Leader {
 
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
+        let mut earlier_sorts = self.possible_sorts();
         loop {
             sleep(DECISION_INTERVAL).await;
             if self.has_met_unknown_commit() {
@@ -300,6 +301,10 @@ impl Leader {
             let oldest_snapshot = Some(self.oldest_snapshot());
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
+            // Only a drain waits for these, so that they never keep a role on a failing host.
+            if applied.state.draining().is_some() {
+                earlier_sorts.drain(..).for_each(|(segment, commit)| gate.lock().note_sort(segment, commit));
+            }
             oldest_snapshot.inspect(|oldest| gate.lock().note_oldest_snapshot(*oldest));
             let routes = self.routes_in_use.targets();
             detector.lock().note_routes_in_use(routes);

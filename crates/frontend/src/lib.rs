@@ -4,6 +4,7 @@
 //! the session.
 
 mod authenticate;
+mod backlog;
 mod conversation;
 mod forward;
 mod liveness;

@@ -15,6 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::backlog::Backlog;
 use crate::sql_port::Channel;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
@@ -26,6 +27,8 @@ const FLUSH_BYTES: usize = 64 << 10;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A ParameterStatus that says nothing new. The protocol allows one between any two messages.
 const HEARTBEAT: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
+
+type Reader = BufReader<Backlog<ReadHalf<Channel>>>;
 
 pub struct Wire {
     pub incoming: Incoming,
@@ -54,7 +57,10 @@ impl Incoming {
         let (sender, messages) = mpsc::channel(4);
         let (asked, demand) = watch::channel(0);
         let reader = tokio::spawn(async move {
-            if read_messages(BufReader::new(socket), &sender, demand, &account).await.is_err() {
+            if read_messages(BufReader::new(Backlog::new(socket, account.clone())), &sender, demand, &account)
+                .await
+                .is_err()
+            {
                 session.terminate("connection to client lost");
             }
         });
@@ -69,7 +75,7 @@ impl Incoming {
 }
 
 async fn read_messages(
-    mut socket: BufReader<ReadHalf<Channel>>,
+    mut socket: Reader,
     out: &mpsc::Sender<Received>,
     mut demand: watch::Receiver<u64>,
     account: &Account,
@@ -87,10 +93,11 @@ async fn read_messages(
             let length = if kind == b'd' { left.min(COPY_PIECE_BYTES) } else { left };
             let mut memory = account.reservation();
             if length <= MAX_MESSAGE_BYTES && !memory.try_resize(bytes_to_read(kind, length)) {
-                demand.wait_for(|asked| *asked > passed_on).await.map_err(|_| connection_lost())?;
+                let is_asked_for = async { demand.wait_for(|asked| *asked > passed_on).await.map(drop) };
+                socket.get_mut().wait(is_asked_for).await?.map_err(|_| connection_lost())?;
             }
             let received = read_body(&mut socket, kind, length, memory).await?;
-            out.send(received).await.map_err(|_| connection_lost())?;
+            socket.get_mut().wait(out.send(received)).await?.map_err(|_| connection_lost())?;
             passed_on += 1;
             left -= length;
             if left == 0 {
@@ -112,12 +119,7 @@ fn bytes_to_read(kind: u8, length: usize) -> usize {
     bytes_to_keep(kind, length) + if length > COPY_PIECE_BYTES { length } else { 0 }
 }
 
-async fn read_body(
-    socket: &mut BufReader<ReadHalf<Channel>>,
-    kind: u8,
-    length: usize,
-    mut memory: Reservation,
-) -> Result<Received> {
+async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Reservation) -> Result<Received> {
     let room = if length > MAX_MESSAGE_BYTES {
         let message =
             format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);

@@ -50,6 +50,6 @@ pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
 pub use refusal::{refusable, sharing_state};
-pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillReader, SpillWriter};
+pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
 pub use weighing::{checkpoint, reserve_ahead};

@@ -32,6 +32,10 @@ impl Account {
         SpillBlocks::new(self.spill_area(), self.meter.clone())
     }
 
+    pub fn spill_queue(&self) -> Result<SpillQueue> {
+        Ok(SpillQueue { blocks: self.spill_blocks()?, unread: 0..0 })
+    }
+
     pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
         SpillPages::new(self.spill_area(), &self.meter, pages)
     }
@@ -244,6 +248,44 @@ impl SpillBlocks {
         let (header, rest) = block.split_at(HEADER_BYTES);
         let length = unseal(header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
+    }
+}
+
+/// Pieces of bytes that are read once, in the order in which they were written.
+pub struct SpillQueue {
+    blocks: SpillBlocks,
+    unread: Range<u64>,
+}
+
+impl SpillQueue {
+    /// The size of the file, which reading does not lessen.
+    pub fn bytes(&self) -> u64 {
+        self.unread.end
+    }
+
+    /// After a failure, the earlier pieces can still be read, but no more may be written.
+    pub fn push(&mut self, piece: &[u8]) -> Result<()> {
+        let mut block = [&[0; HEADER_BYTES], piece].concat();
+        seal(&mut block);
+        self.unread.end = self.blocks.append(&block)? + block.len() as u64;
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Result<Option<Vec<u8>>> {
+        if self.unread.is_empty() {
+            return Ok(None);
+        }
+        let SpillBlocks { file, area, .. } = &self.blocks;
+        let mut header = [0; HEADER_BYTES];
+        area.observe(file.read_exact_at(&mut header, self.unread.start))?;
+        self.unread.start += HEADER_BYTES as u64;
+        let length = body_length(&header).min(self.unread.end.saturating_sub(self.unread.start) as usize);
+        crate::make_room(length)?;
+        let mut piece = vec![0; length];
+        area.observe(file.read_exact_at(&mut piece, self.unread.start))?;
+        self.unread.start += length as u64;
+        unseal(&header, &piece)?;
+        Ok(Some(piece))
     }
 }
 

@@ -26,7 +26,8 @@ const DRAIN_AFTER: Duration = Duration::from_secs(5);
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 /// From the start of one drain to the start of the next.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
-/// Background sorts rest for so long while a switchover waits, and then work for as long, in turn.
+/// While a switchover waits, background sorts first rest for so long. Then they work for as long, and rest twice as long
+/// as the last time, in turn. So a rest outlasts the load's queries in the end, however long they are.
 const SORTING_REST: Duration = Duration::from_secs(600);
 /// A rest ends this soon after the last switchover that asked for it.
 const SORTING_REST_LAPSE: Duration = Duration::from_secs(2);
@@ -107,7 +108,7 @@ impl WriteGate {
     /// Returns whether a switchover, which has been due for `waited`, may be proposed now.
     pub(crate) fn try_close(&mut self, now: Duration, segment: SegmentId, waited: Duration) -> bool {
         if self.sorts.contains_key(&segment) {
-            if (waited.as_secs() / SORTING_REST.as_secs()).is_multiple_of(2) {
+            if is_time_to_rest(waited) {
                 self.sorting_rests_until = now + SORTING_REST_LAPSE;
             }
             return false;
@@ -128,6 +129,15 @@ impl WriteGate {
         }
         false
     }
+}
+
+fn is_time_to_rest(mut waited: Duration) -> bool {
+    let mut rest = SORTING_REST;
+    while waited >= rest + SORTING_REST {
+        waited -= rest + SORTING_REST;
+        rest *= 2;
+    }
+    waited < rest
 }
 
 #[cfg(test)]
@@ -166,6 +176,24 @@ mod tests {
         assert!(gate.try_close(START, SegmentId(2), Duration::ZERO));
         gate.note_oldest_snapshot(CommitNumber(5));
         assert!(gate.try_close(START, SEGMENT, Duration::ZERO));
+    }
+
+    #[test]
+    fn overlapping_queries_of_hours_do_not_hold_off_a_switchover_for_ever() {
+        const QUERY_MINUTES: u64 = 150;
+        let mut gate = WriteGate::default();
+        // A commit is numbered by its minute. There is a sort in each minute that allows one.
+        gate.note_sort(SEGMENT, CommitNumber(QUERY_MINUTES));
+        let is_closed = (0..6 * QUERY_MINUTES).any(|minute| {
+            let now = Duration::from_secs(60 * minute);
+            gate.note_oldest_snapshot(CommitNumber(minute));
+            let is_closed = gate.try_close(now, SEGMENT, now);
+            if !gate.holds_back_sorts(now) {
+                gate.note_sort(SEGMENT, CommitNumber(minute + QUERY_MINUTES));
+            }
+            is_closed
+        });
+        assert!(is_closed);
     }
 
     #[test]

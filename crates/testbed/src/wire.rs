@@ -78,7 +78,8 @@ impl Wire {
         replies
     }
 
-    async fn receive(&mut self) -> Option<(char, Vec<u8>)> {
+    /// The next message's type and body, even if it is one that the other methods leave out.
+    pub async fn receive(&mut self) -> Option<(char, Vec<u8>)> {
         let kind = self.0.read_u8().await.ok()?;
         let mut body = vec![0; self.0.read_u32().await.expect("a length") as usize - 4];
         self.0.read_exact(&mut body).await.expect("a whole message");

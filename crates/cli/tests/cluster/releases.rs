@@ -81,6 +81,22 @@ async fn check_writes(session: &Session) {
 }
 
 #[tokio::test]
+async fn a_forwarded_session_loses_its_advisory_lock_when_its_standby_hangs() {
+    let cluster = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.1")).await;
+    cluster.up().await;
+    let status = cluster.await_health().await;
+    let standby = status.one(Role::Standby);
+    let holder = cluster.connect_at(&standby.host).await;
+    let rival = cluster.connect_at(&status.one(Role::Coordinator).host).await;
+    holder.run("SELECT pg_advisory_lock(1)").await;
+    standby.alone().pause();
+    let take = async || (rival.value("SELECT pg_try_advisory_lock(1)").await == "t").then_some(());
+    eventually("the lock is free", take).await;
+    standby.alone().resume();
+    assert!(holder.try_rows("SELECT 1").await.is_err());
+}
+
+#[tokio::test]
 async fn standbys_forward_their_clients_until_the_version_is_raised() {
     let cluster = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.1")).await;
     cluster.up().await;

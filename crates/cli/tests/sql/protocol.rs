@@ -170,6 +170,20 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
 }
 
 #[tokio::test]
+async fn a_client_of_the_printed_jdbc_url_hears_heartbeats_while_its_statement_waits() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let url = cluster.config().jdbc_url();
+    let mut client = Wire::connect(cluster.port(), &url.split_once("&options=").unwrap().1.replace("%3D", "=")).await;
+    let holder = cluster.connect().await;
+    holder.run("SELECT pg_advisory_lock(1)").await;
+    client.send('Q', b"SELECT pg_advisory_lock(1)\0").await;
+    let heard = tokio::time::timeout(Duration::from_secs(40), client.receive()).await;
+    assert_eq!(heard, Ok(Some(('S', b"server_encoding\0UTF8\0".to_vec()))));
+    drop(holder);
+    assert!(client.until_ready().await.contains(&Reply::Complete("SELECT 1".to_owned())));
+}
+
+#[tokio::test]
 async fn a_client_that_vanishes_in_the_middle_of_a_copy_leaves_no_row_and_no_lock() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let session = cluster.connect().await;
