@@ -4,8 +4,8 @@
 
 **Cause.** Only the primary that sorted knows where the rows went, and a reader is not inside the `WriteGate`.
 
-**Fix.** A switchover also waits until no snapshot is older than the segment's last sort. Background sorts rest meanwhile, for ten minutes in twenty, so that overlapping queries of under ten minutes cannot hold it for ever. Longer ones still can, while an ordered table keeps being written.
+**Fix.** A switchover also waits until no snapshot is older than the segment's last sort. Background sorts rest meanwhile, [for ever longer](bug-long-queries-that-overlap-hold-off-a-drain-for-ever.md), so that overlapping queries cannot hold it for ever.
 
 **Tests.** The reproduction; `a_switchover_waits_for_the_snapshots_that_are_older_than_a_sort`.
 
-**Cost.** Availability: a drain, or a role that goes home, waits for any query that began before the last sort, even one that will never write. A leader knows only the sorts of its own term, so after a failover of the leader the 40001 can still come.
+**Cost.** Availability: a drain, or a role that goes home, waits for any query that began before the last sort, even one that will never write. The sorts of earlier terms are [guessed](bug-a-drain-after-a-sort-and-a-failover-rolls-back-a-transaction.md).

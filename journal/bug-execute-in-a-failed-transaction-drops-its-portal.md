@@ -1,9 +1,7 @@
-# An Execute in a failed transaction drops its portal (open)
+# An Execute in a failed transaction dropped its portal
 
-**Shows.** An Execute that is refused with 25P02 drops its portal, so it gives 34000 after ROLLBACK TO. PostgreSQL keeps a portal that is older than the savepoint.
-
-**Likely cause.** Any error of an Execute ends the portal, even if it never began to run.
-
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
-
-**Test.** `promise/execute-in-a-failed-transaction-drops-its-portal.py`, an expected failure.
+- **How it showed.** The portal gave 34000 after ROLLBACK TO.
+- **Cause.** Any error of an Execute ended the portal, even if it never began to run.
+- **Fix.** 25P02 is raised before the portal is touched. A portal that has itself failed stays too, and gives 55000, as in PostgreSQL.
+- **Tests.** The reproduction; `every_exchange_goes_as_it_does_with_postgresql`.
+- **Cost.** None.

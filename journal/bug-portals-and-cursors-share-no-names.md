@@ -1,9 +1,8 @@
-# Portals and cursors share no names (open)
+# Portals and cursors shared no names
 
-**Shows.** Execute cannot read a cursor that DECLARE made, nor FETCH a portal that Bind made. Both give 34000. In PostgreSQL they are one thing.
-
-**Likely cause.** The connection keeps the portals, and the session keeps the cursors.
-
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
-
-**Test.** `promise/portals-and-cursors-share-no-names.py`, an expected failure.
+- **How it showed.** Execute could not read a declared cursor, nor FETCH a bound portal (34000).
+- **Cause.** The connection keeps the portals, and the session keeps the cursors.
+- **Fix.** A portal that SQL fetches from hands its rows to a cursor of its name, and Execute reads any cursor. CLOSE and the protocol's Close end either, and neither can take the other's name.
+- **Tests.** The reproduction; `every_exchange_goes_as_it_does_with_postgresql`.
+- **Cost.** None.
+- **Not mended.** A function's statements do not see the client's portals.

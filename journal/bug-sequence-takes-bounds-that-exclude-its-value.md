@@ -1,9 +1,7 @@
-# A sequence takes bounds that exclude its value (open)
+# A sequence took bounds that exclude its value
 
-**Shows.** ALTER SEQUENCE accepts bounds that exclude the present value, where PostgreSQL gives 22023. The next `nextval` then fails, or jumps to the new bound.
-
-**Cause.** `alter_sequence` (crates/sql/src/define/sequence.rs) sees only the catalog, and the value is in the leader's counter.
-
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
-
-**Test.** `wrong/sequence-takes-bounds-that-exclude-its-value.sql`, an expected failure.
+- **How it showed.** ALTER SEQUENCE accepted them, where PostgreSQL gives 22023. So did an identity column's SET MAXVALUE, and a change to a narrower type.
+- **Cause.** The binder sees only the catalog, and the value is in the leader's counter.
+- **Fix.** The value is checked as it passes to the new definition's counter. Any change that narrows the bounds now makes such a counter.
+- **Tests.** The reproduction; `scripts/sequence_bounds.sql`.
+- **Cost.** An ALTER TABLE that narrows an identity's bounds keeps INSERT out for its whole length, since the count must stand still.

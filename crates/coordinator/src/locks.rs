@@ -262,7 +262,7 @@ impl LockTable {
         // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
         let giving_way = waits.iter().filter(|wait| self.giving_way.contains(&waiter(**wait)));
         let compaction = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
-        let Some(&(object, position)) = sparing.or(compaction) else { return false };
+        let Some(&(object, position)) = compaction.or(sparing) else { return false };
         self.update(object, |lock| _ = lock.queue.remove(position).map(|it| it.wake.send(Err(deadlock(cycle)))));
         true
     }

@@ -35,6 +35,8 @@ pub struct Backlog<S> {
     /// How much more is to be taken from the socket by `due_at`.
     owed: usize,
     due_at: Instant,
+    /// Whether the last read found the socket empty, and so its window open.
+    was_empty: bool,
 }
 
 impl<S: AsyncRead + Unpin> Backlog<S> {
@@ -48,6 +50,7 @@ impl<S: AsyncRead + Unpin> Backlog<S> {
             last: Bytes::new(),
             owed: BYTES_EACH_INTERVAL,
             due_at,
+            was_empty: false,
         }
     }
 
@@ -57,13 +60,17 @@ impl<S: AsyncRead + Unpin> Backlog<S> {
         loop {
             if Instant::now() >= self.due_at {
                 self.take_what_is_owed()?;
-                self.owed = BYTES_EACH_INTERVAL;
-                self.due_at = Instant::now() + INTERVAL;
+                self.begin_interval();
             }
             if let Ok(outcome) = timeout_at(self.due_at, session.as_mut()).await {
                 return Ok(outcome);
             }
         }
+    }
+
+    fn begin_interval(&mut self) {
+        self.owed = BYTES_EACH_INTERVAL;
+        self.due_at = Instant::now() + INTERVAL;
     }
 
     fn take_what_is_owed(&mut self) -> io::Result<()> {
@@ -99,7 +106,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backlog<S> {
         }
         let room = out.remaining();
         if self.first.is_empty() {
-            ready!(Pin::new(&mut self.socket).poll_read(context, out))?;
+            let read = Pin::new(&mut self.socket).poll_read(context, out);
+            if std::mem::replace(&mut self.was_empty, read.is_pending()) {
+                self.begin_interval();
+            }
+            ready!(read)?;
             self.owed = self.owed.saturating_sub(room - out.remaining());
         } else {
             let length = room.min(self.first.len());

@@ -111,8 +111,7 @@ impl Conversation {
                     self.wire.outgoing.flush().await?;
                 }
             }
-            let is_open = self.session.open_portals();
-            self.portals.retain(|_, portal| is_open(&portal.start));
+            self.drop_closed_portals();
             if ends_exchange {
                 self.is_skipping_to_sync = false;
                 self.ready().await?;
@@ -298,8 +297,17 @@ impl Conversation {
         Ok(())
     }
 
+    fn drop_closed_portals(&mut self) {
+        let is_open = self.session.open_portals();
+        self.portals.retain(|_, portal| is_open(&portal.start));
+    }
+
     /// Lets a statement about cursors take effect on the portals too. Returns its outcome, if nothing is left to do.
     async fn share_portals(&mut self, used: Option<PortalUse>) -> Result<Option<Outcome>> {
+        if used.is_some() {
+            // An earlier statement of the same query string may have ended some.
+            self.drop_closed_portals();
+        }
         match used.filter(|_| self.session.status() != Status::Failed) {
             Some(PortalUse::Declare(name)) if self.portals.contains_key(&name) => return Err(name_is_taken(&name)),
             Some(PortalUse::Close(None)) => self.portals.clear(),
@@ -338,14 +346,9 @@ impl Conversation {
     async fn run_portal(&mut self, portal: &mut Portal) -> Result<Outcome> {
         let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
-            Progress::NotStarted => match self.share_portals(PortalUse::of(statement)).await? {
-                Some(outcome) => outcome,
-                None => {
-                    self.session
-                        .execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire)
-                        .await?
-                }
-            },
+            Progress::NotStarted => {
+                self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?
+            }
             Progress::Reading(rows, tag) => {
                 self.session.resume_portal(statement).await?;
                 Outcome::Rows(*rows, tag)
@@ -383,7 +386,14 @@ impl Conversation {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
         let limit = limit.unwrap_or(u64::MAX);
-        let outcome = self.run_portal(portal).await?;
+        let is_new = matches!(portal.progress, Progress::NotStarted);
+        let outcome = match self.share_portals(PortalUse::of(statement).filter(|_| is_new)).await? {
+            Some(outcome) => {
+                portal.progress = Progress::Done;
+                outcome
+            }
+            None => self.run_portal(portal).await?,
+        };
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {

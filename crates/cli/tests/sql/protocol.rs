@@ -125,6 +125,10 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![query("ROLLBACK TO a; CLOSE ALL")],
         vec![execute("d", 1), SYNC],
         vec![query("ROLLBACK")],
+        vec![query("BEGIN")],
+        vec![bind("p", "all", 0, &[]), SYNC],
+        vec![query("ROLLBACK; BEGIN; FETCH p")],
+        vec![query("ROLLBACK")],
         // A failed transaction refuses to run a portal, and keeps it. One that has itself failed cannot go on.
         vec![query("BEGIN")],
         vec![bind("new", "all", 0, &[]), bind("begun", "all", 0, &[]), execute("begun", 1), SYNC],
