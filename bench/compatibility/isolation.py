@@ -7,7 +7,7 @@ Ledgerline locks tables where PostgreSQL locks rows, so a step may wait longer, 
 permutation therefore passes if PostgreSQL gives the same either for the steps as they are written, or in the order in which Ledgerline
 ended them. A step that Ledgerline refuses (0A000), or fails with a retryable error, is made to fail on PostgreSQL too, so that the
 rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses, or a
-setting that Ledgerline lacks, or `ctid`. PostgreSQL is not given the setup's foreign keys.
+setting that Ledgerline lacks, or the columns that locate a row. PostgreSQL is not given the setup's foreign keys.
 
 It prints each difference and the count of each verdict, and exits with 1 if a spec differs that isolation-differences.txt does not list.
 The specs' expected outputs are not used. PostgreSQL is used by a role that is no superuser.
@@ -229,7 +229,7 @@ def main():
             superuser.execute("CREATE DATABASE ledgerline OWNER ledgerline")
         ours, theirs = Server(cluster.dsn, False), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline", True)
         for file in sorted(file for file in args.specs.glob("*.spec") if not args.only or file.stem in args.only):
-            spec, verdicts = Spec(without_unknown_settings(file.read_text().replace(" ctid,", ""), ours)), Counter()
+            spec, verdicts = Spec(without_unknown_settings(file.read_text().replace(" tableoid::regclass, ctid,", ""), ours)), Counter()
             keep_portable_setup(spec, ours, theirs)
             for names in spec.permutations(args.most):
                 verdict, lines = compare(spec, names, ours, theirs)
