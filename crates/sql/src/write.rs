@@ -182,7 +182,9 @@ impl Binder<'_> {
         self.lock(table.id, mode);
         self.require_rights_for(&table, action);
         let is_for_client = self.may_write_in_with;
-        let is_of_same_table = |upsert: &ast::Write| upsert.table.last() == name.last();
+        let root_of = |id| self.catalog.root_table(id).map(|root| root.id);
+        let is_of_same_table =
+            |upsert: &ast::Write| self.table(&upsert.table).is_ok_and(|it| root_of(it.id) == root_of(table.id));
         let precedes_upsert = is_for_client
             && !matches!(action, ast::WriteAction::Merge(_))
             && with.iter().flat_map(unread_upserts).any(is_of_same_table);
