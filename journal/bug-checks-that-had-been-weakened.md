@@ -8,10 +8,13 @@ Some checks had been loosened to let a change through, and hid bugs. These have 
 | The fuzzer | A write that PostgreSQL refuses for NOT NULL or CHECK must be refused. Its tables have no CHECK yet. |
 | `plpgsql.sql`, `sequences.sql` | Have their two cases of an unused subquery back, with the forms that must make no call. |
 | `faults --features` | Allows 40P01 only beside another client, one of the two changing partitions. It allows 58030 only for an export during a failing disk, which is the truth. |
+| The recording clients | A write may get 40001 only near a fault, or beside another client's write if it is REPEATABLE READ or both change definitions. |
+| Scripts as views | Queries that call `nextval` make the round trip too, each run from restarted sequences. Those with advisory locks still do not. |
+| The temporary table in a failover | Both cases are back, each with its outcome: the session is ended if it was given up, and keeps its table if the leadership only left and came home. |
 | Admission | A test bounds a large query's wait under a stream of cheaper ones. |
 
 **Tried and failed.** Planting `DiscardWhileBehind` in the storage simulation again: none of 30,000 seeds meets it, so it needs a staged seed.
 
-**Not yet done.** Cloudberry's list of differences, and its expected files; excusing columns and not statements; scripts with `nextval` as views; 40001 only near a fault or a conflict;
-the fuzzer's overflows, `jsonb` keys and `emptiness_probes`; the syntax fuzzer's SQLSTATEs; `put_back_an_old_disk`; the temporary table whose leadership comes home;
+**Not yet done.** Cloudberry's list of differences, and its expected files; excusing columns and not statements;
+the fuzzer's overflows, `jsonb` keys and `emptiness_probes`; the syntax fuzzer's SQLSTATEs; `put_back_an_old_disk`;
 the bound on a packed table's fallback; freezing version 2's golden bytes; and the two races that need a held message.

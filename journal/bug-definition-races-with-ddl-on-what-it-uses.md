@@ -11,3 +11,6 @@
 **Cost.** A commit that changes the catalog takes up to two more snapshots, and a lock for each object that it uses, drops or alters. It may fail with 40001 or 2BP01. No format changes.
 
 The check is not made as the log is applied, since an older log would then replay differently, and two builds would disagree during an upgrade. So a session on an older build is not checked. Nine sessions of random DDL on three coordinators left, in each of 14 rounds, a catalog that could be read, dumped, dropped and restored.
+
+`bench/robustness/racing_ddl.py` repeats that with transactions that are made to overlap. 40 rounds of 48 races each found nothing, where 220bd883 fails 2 rounds of 10.
+Its first three versions found nothing on 220bd883 either, because drops emptied the catalog and statements seldom met.

@@ -26,7 +26,7 @@ model::formats! {
     struct RowCountUpdate { 0 => version: u64, 1 => through: CommitNumber, 2 => counts: Vec<(StorageId, u64)> }
     struct IdCounts { 0 => storages: usize, 1 => objects: usize, 2 => roles: usize }
     struct FreshIds { 0 => storages: Vec<u64>, 1 => objects: Vec<ObjectId>, 2 => roles: Vec<RoleId> }
-    struct Opened { 0 => link: LinkId, 1 => term: Term, 2 => queries_numbered: u64, 3 => news: Arc<News>, #[advisory(V3)] 220 => inherited: Vec<(LeaseId, TxnId)> }
+    struct Opened { 0 => link: LinkId, 1 => term: Term, 2 => queries_numbered: u64, 3 => news: Arc<News>, #[advisory(V3)] 4 => inherited: Vec<(LeaseId, TxnId)> }
     enum SequenceRef { 0 => Committed(0 => id: ObjectId), 1 => Own(0 => sequence: Arc<Sequence>) }
     enum CounterOperation { 0 => Advance(0 => count: u64), 1 => Set(0 => position: Position), 2 => Read }
 
@@ -39,7 +39,7 @@ model::formats! {
         5 => degraded: Vec<CoordinatorId>,
     }
 
-    #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 220 => lock_holders: Vec<(LeaseId, TxnId)> }
+    #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => lock_holders: Vec<(LeaseId, TxnId)> }
 
     #[since(V2)] call Renew {
         0 => link: LinkId,
@@ -65,7 +65,7 @@ model::formats! {
     #[since(V2)] call GetExport { 0 => number: u64 }
     #[since(V2)] call GetRoster { 0 => link: LinkId }
     #[since(V2)] call Begin { 0 => link: LinkId, 1 => lease: LeaseId }
-    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => patience: Option<Duration>, #[advisory(V3)] 220 => spare: Vec<ObjectId> }
+    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => patience: Option<Duration>, #[advisory(V3)] 5 => spare: Vec<ObjectId> }
     #[since(V2)] call Pair { 0 => link: LinkId, 1 => txn: TxnId, 2 => other: TxnId }
     #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks, #[since(V2)] 3 => number: u64 }
     #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
