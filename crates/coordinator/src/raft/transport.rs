@@ -19,6 +19,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use openraft::rt::WatchReceiver;
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -30,7 +31,7 @@ use super::format::{
 };
 use super::machine::Machine;
 use super::store::{Store, StoredSnapshot};
-use super::{Peers, Raft, Types, Vote};
+use super::{LogId, Peers, Raft, Types, Vote};
 
 /// Long enough for a follower's flush on a busy disk. Elections do not wait for it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -77,6 +78,14 @@ pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
             let request = AppendEntriesRequest::from(append);
             check_sender(me, &request.vote, Sender::Leader)?;
             let leader = request.vote.leader_id;
+            // A deposed leader's log may differ from what is committed, and Raft tells it that it is deposed.
+            let committed = {
+                let metrics = raft.metrics();
+                let metrics = metrics.borrow_watched();
+                metrics.local_committed.filter(|_| leader.term >= metrics.current_term)
+            };
+            let ids = request.entries.iter().map(|entry| entry.log_id);
+            check_entries(leader.term, request.prev_log_id, ids, committed)?;
             peers.punctuality.heard_from_leader(Term(leader.term), leader.voted_for);
             store.note_alive(leader.voted_for).await?;
             let reply = raft.append_entries(request).await.map_err(stopped)?;
@@ -135,6 +144,24 @@ fn check_sender(me: CoordinatorId, vote: &Vote, sender: Sender) -> Result<()> {
     let is_possible =
         named != me && usize::from(named.0) < COORDINATORS && vote.committed == (sender == Sender::Leader);
     if is_possible { Ok(()) } else { Err(SqlError::corrupted(format!("no peer sends this with the vote {vote}"))) }
+}
+
+/// A leader's log has no gap, its terms never fall or pass the leader's own, and it holds whatever is committed.
+fn check_entries(
+    term: u64,
+    previous: Option<LogId>,
+    entries: impl Iterator<Item = LogId> + Clone,
+    committed: Option<LogId>,
+) -> Result<()> {
+    let follows = |(id, before): (LogId, Option<LogId>)| {
+        Some(id) > before && id.index.checked_sub(1) == before.map(|before| before.index)
+    };
+    let fits = |id: LogId| id.leader_id.term <= term && committed.is_none_or(|it| id.index > it.index || id <= it);
+    let predecessors = [previous].into_iter().chain(entries.clone().map(Some));
+    if entries.clone().zip(predecessors).all(follows) && previous.into_iter().chain(entries).all(fits) {
+        return Ok(());
+    }
+    Err(SqlError::corrupted(format!("no leader of term {term} has these entries")))
 }
 
 /// Answers a kind of call, each once Raft is running.
@@ -240,5 +267,29 @@ impl RaftNetworkV2<Types> for Link {
             reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(SnapshotResponse { vote: reply?.into() }),
             closed = cancel => Err(closed.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::alias::CommittedLeaderIdOf;
+
+    use super::*;
+
+    #[test]
+    fn entries_that_no_leader_could_have_are_refused() {
+        let id = |(term, index)| LogId::new(CommittedLeaderIdOf::<Types>::new(term), index);
+        let is_taken = |previous: Option<(u64, u64)>, entries: &[(u64, u64)]| {
+            check_entries(4, previous.map(id), entries.iter().copied().map(id), Some(id((2, 5)))).is_ok()
+        };
+        assert!(is_taken(None, &[(0, 0), (1, 1)]));
+        assert!(is_taken(Some((1, 4)), &[(2, 5), (2, 6), (4, 7)]));
+        assert!(is_taken(Some((4, 9)), &[]));
+        assert!(!is_taken(Some((3, 2)), &[]), "it contradicts what is committed");
+        assert!(!is_taken(Some((2, 4)), &[(3, 5)]), "so does its entry");
+        assert!(!is_taken(Some((2, 5)), &[(2, 7)]), "there is a gap");
+        assert!(!is_taken(None, &[(2, 6)]), "there is a gap at the start");
+        assert!(!is_taken(Some((3, 6)), &[(2, 7)]), "the terms fall");
+        assert!(!is_taken(Some((5, 6)), &[]), "the term is not yet won");
     }
 }
