@@ -11,4 +11,4 @@ An independent review found that a file was still loaded twice by way of a hard 
 Inodes are reused, so they cannot be logged. `session/file_aliases.rs` takes the entries of the same size and time, and asks the hosts whether their names lead to the same inode.
 If such a name leads to no such file any more, and ends as the file's does, the load gives 55000. Test: `a_file_log_knows_a_file_that_it_has_under_another_name`.
 Cost: in each round, a listing for each entry that has the size and time of a file that is to be loaded.
-An older build that reads a newer log does not know a file that it reaches through a link, so do not go back to one between two runs of such a load.
+Below cluster version 3 a file is logged under the name by which it was reached, which an older build looks for.

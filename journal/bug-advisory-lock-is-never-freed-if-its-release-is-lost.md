@@ -4,4 +4,4 @@
 - **Cause.** The release was sent once.
 - **Fix.** It is repeated until it is answered or the link ends. Releases are numbered, so that a late one frees no later lock.
 - **Tests.** `bugs/hang/advisory-lock-is-never-freed-if-its-release-is-lost.py`.
-- **Cost.** Format: the field `ReleaseLocks::number`. A leader of the older build ignores it, and so has no such protection from a late repetition.
+- **Cost.** Format: the field `ReleaseLocks::number`, since version 3. Below that, a release that may have arrived is not repeated.

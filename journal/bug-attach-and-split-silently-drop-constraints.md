@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cli/tests/bugs/wrong/attach-and-split-silently-drop-constraints.py`, and the script `columns_of_partitions.sql`.
 
-**Cost.** Format: the field `NamedPartition.own`, since version 2. Unset, it means the table's columns, as before.
+**Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before.

@@ -8,6 +8,6 @@
 
 **Tests.** `crates/cli/tests/bugs/lost/attach-reorders-a-tables-columns-so-inserts-store-values-in-the-wrong-ones.py`, and the script `columns_of_partitions.sql`.
 
-**Cost.** Format: the field `NamedPartition.own`, since version 2. Unset, it means the table's columns, as before. A table that was attached earlier has lost its order already.
+**Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before. A table that was attached earlier has lost its order already.
 
-A coordinator of an older build skips the new field. So until all three are upgraded, attach no table whose columns differ from its parent's.
+Below cluster version 3, a table whose columns are in another order is refused (55000).

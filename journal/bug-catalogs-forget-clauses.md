@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cli/tests/bugs/promise/catalogs-forget-clauses.sql`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
 
-**Cost.** Format: the field `CheckConstraint.is_uninherited`, since version 2. Below that version it is left unset.
+**Cost.** Format: the field `CheckConstraint.is_uninherited`, since version 3. Below that version it is left unset.

@@ -14,4 +14,4 @@ Some checks had been loosened to let a change through, and hid bugs. These have 
 
 **Not yet done.** Cloudberry's list of differences, and its expected files; excusing columns and not statements; scripts with `nextval` as views; 40001 only near a fault or a conflict;
 the fuzzer's overflows, `jsonb` keys and `emptiness_probes`; the syntax fuzzer's SQLSTATEs; `put_back_an_old_disk`; the temporary table whose leadership comes home;
-the bound on a packed table's fallback; freezing version 2's golden bytes; and the two races that need a held message.
+the bound on a packed table's fallback; and the two races that need a held message.

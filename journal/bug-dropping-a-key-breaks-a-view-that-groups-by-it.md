@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cli/tests/bugs/promise/dropping-a-key-breaks-a-view-that-groups-by-it.sql`, and the script `references_by_identity.sql` and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
 
-**Cost.** Format: the field `Definition.keyed_tables`, since version 2. A view that was stored earlier has none until it is replaced.
+**Cost.** Format: the field `Definition.keyed_tables`, since version 3. A view that was stored earlier has none, and is bound again when a key is dropped.

@@ -4,5 +4,5 @@
 - **Cause.** Eight modes were mapped to two.
 - **Fix.** ROW SHARE, SHARE UPDATE EXCLUSIVE, SHARE and SHARE ROW EXCLUSIVE have modes of their own.
 - **Tests.** `bugs/wrong/lock-table-admits-a-second-holder-that-its-mode-excludes.py`.
-- **Cost.** Format: five variants of `LockMode`, which only those statements send. During a rolling upgrade they fail on a standby whose leader is of
-  the older build. SHARE on a partition still conflicts with SHARE on its table.
+- **Cost.** Format: five variants of `LockMode`, since version 3. Below that, each takes the weakest older mode that keeps out as much.
+  SHARE on a partition still conflicts with SHARE on its table.

@@ -6,6 +6,6 @@
 
 **Fix.** Each storage is listed once, and a session merges its overlapping lists once they are long. The leader refuses any record of over 16 MiB with 54000 before it logs it, wherever the session is. A rejoining coordinator copies the log in pieces (`raft/pieces.rs`), so a folder that the earlier build left in this state opens, with the transaction committed. That was tried by hand, and the highest peak was 638 MiB.
 
-**Test.** The reproduction. Every rejoin at cluster version 2 copies in pieces.
+**Test.** The reproduction. Every rejoin at cluster version 3 copies in pieces.
 
 **Cost.** Format: the call `CopyPiece`, and the advisory `InspectReply::sends_pieces`. A peer that does not set it is asked in the old way.

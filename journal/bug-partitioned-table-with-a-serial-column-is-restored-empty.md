@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cli/tests/bugs/lost/partitioned-table-with-a-serial-column-is-restored-empty.py`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
 
-**Cost.** Format: the field `NamedPartition.own`, since version 2. Unset, it means the table's columns, as before.
+**Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before.

@@ -7,4 +7,4 @@
   the skipped rows was considered, and would have made two DO NOTHINGs of one key conflict.
 - **Tests.** `bugs/lost/repeatable-read-on-conflict-trusts-a-row-that-is-gone.py`; `sql/keys.rs`.
 - **Cost.** One more snapshot and join, under REPEATABLE READ only. A row that a sort has mixed with a changed one gives a needless 40001. Format: the
-  variant `Since::Superseded`, so during a rolling upgrade such a statement fails on a segment of the older build.
+  variant `Since::Superseded`, since version 3. Below that the check is not made.

@@ -8,4 +8,4 @@
 
 **Tests.** `crates/cli/tests/bugs/wrong/view-keeps-a-rows-field-by-name-and-reads-another-column-after-renames.sql`, and the script `references_by_identity.sql`.
 
-**Cost.** None. A view that was stored earlier still has the name, until it is replaced.
+**Cost.** None. A view that was stored earlier is [bound again before a rename](bug-views-stored-earlier-keep-fields-by-name.md).

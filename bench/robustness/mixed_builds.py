@@ -1,52 +1,274 @@
 #!/usr/bin/env python3
-"""mixed_builds.py OLD NEW
+"""mixed_builds.py OLD NEW [--scripts [PATTERN]]
 
-Stops a rolling upgrade before its last coordinator, sends statements through the new leader, and finishes it. Exits with 10 if
-a statement failed, or the coordinators then differ. It needs both programs, so it is not among the reproductions that the tests run.
+Rolls a busy cluster from the program OLD onto NEW host by host, back, and forward again, and then raises its version. Each kind of
+work that OLD can do runs all the while through every coordinator. Exits with 10 after a wrong answer, a lost or doubled row, an error
+that is not retryable, or if the coordinators' catalogs differ. It needs both programs, so the tests do not run it.
+
+With --scripts it runs the tests' SQL scripts instead, on a cluster that is half upgraded. A statement to which both programs give
+one answer must have it there too.
 """
 
+import argparse
+import itertools
+import os
+import re
 import sys
+import tempfile
+import threading
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from decimal import Decimal
 from pathlib import Path
 
+import psycopg
+
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "crates/cli/tests/bugs"))
+TESTS = Path(__file__).resolve().parents[2] / "crates/cli/tests"
+sys.path.insert(0, str(TESTS / "bugs"))
 import rig
 
-OLD, NEW = (str(Path(name).resolve()) for name in sys.argv[1:])
-TABLES = """CREATE TABLE charge (day int, kilos int, price int) DISTRIBUTED BY (day) PARTITION BY RANGE (day);
-    CREATE TABLE march (day int, price int, kilos int) DISTRIBUTED BY (day);
-    CREATE TABLE t (i bigint, k int UNIQUE) DISTRIBUTED RANDOMLY; INSERT INTO t SELECT i, i FROM generate_series(1, 100) i"""
-WHILE_MIXED = [
-    "SELECT stddev(i) FROM t",
-    "INSERT INTO t SELECT i, i FROM generate_series(90, 110) i ON CONFLICT DO NOTHING",
-    "ALTER TABLE charge ATTACH PARTITION march FOR VALUES FROM (0) TO (10)",
-]
+HOSTS = ["h0", "h1", "h2"]
+RETRYABLE = {"40001", "57P01", "57P03"}
+STAGE_SECONDS = 4
+numbers = itertools.count(1)
+acknowledged = set()
+drawn = []
 
 
-def drained(cluster, host, restarts):
-    assert cluster.command("drain", "--host", host).returncode == 0
-    if restarts:
+def expect(db, sql, rows):
+    found = db.execute(sql).fetchall()
+    assert found == rows, f"{sql} gave {found}, not {rows}"
+
+
+def transfer(db, n):
+    with db.transaction():
+        db.execute(f"INSERT INTO entries VALUES ({n}, 5), ({-n}, -5)")
+        db.execute(f"UPDATE accounts SET balance = balance + CASE id WHEN {n % 100} THEN 99 ELSE -1 END")
+    acknowledged.add(n)
+
+
+def audit(db, _):
+    expect(db, "SELECT count(*), sum(balance), (SELECT coalesce(sum(amount), 0) FROM entries) FROM accounts", [(100, 0, 0)])
+
+
+def statistics(db, _):
+    wanted = [(Decimal("29.0115"), Decimal("833.25"), Decimal("16.8333"))]
+    expect(db, "SELECT round(stddev(i), 4), round(var_pop(i::numeric), 2), round(avg(i / 3.0), 4) FROM fixed", wanted)
+    frame = "OVER (ORDER BY i % 2 ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE GROUP)"
+    expect(db, f"SELECT sum(cardinality(a)) FROM (SELECT array_agg(i) {frame} a FROM (SELECT i FROM fixed ORDER BY i) s) w", [(5000,)])
+
+
+def upsert(db, n):
+    db.execute(f"CREATE TABLE keyed{n} (id int PRIMARY KEY, k int UNIQUE); INSERT INTO keyed{n} VALUES (1, 1)")
+    with db.transaction():
+        db.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        db.execute(f"INSERT INTO keyed{n} SELECT i, i FROM fixed ON CONFLICT DO NOTHING")
+        db.execute(f"INSERT INTO keyed{n} VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET k = excluded.k")
+    expect(db, f"SELECT count(*), sum(k) FROM keyed{n}", [(100, 5048)])
+    db.execute(f"DROP TABLE keyed{n}")
+
+
+def draw(db, n):
+    db.execute("CREATE SEQUENCE IF NOT EXISTS tickets")
+    with db.transaction():
+        if n % 3 == 0:
+            db.execute(f"ALTER SEQUENCE tickets MAXVALUE {10**12 + n}")
+        values = [value for value, in db.execute("SELECT nextval('tickets') FROM generate_series(1, 3)")]
+    drawn.extend(values)
+
+
+def lock(db, n):
+    db.execute(f"CREATE TABLE locked{n} (i int); SET lock_timeout = '1min'")
+    with db.transaction():
+        for mode in ["ROW SHARE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE"]:
+            db.execute(f"SAVEPOINT s; LOCK locked{n} IN {mode} MODE; ROLLBACK TO s")
+    db.execute(f"VACUUM locked{n}")
+    db.execute(f"DROP TABLE locked{n}")
+
+
+def define(db, n):
+    db.execute(f"""CREATE SCHEMA s{n}; SET LOCAL search_path = s{n};
+        CREATE TABLE owner (id int PRIMARY KEY, name text CHECK (name <> '') NO INHERIT);
+        CREATE TABLE charge (day int, owner int, price int DEFAULT 1) DISTRIBUTED BY (day) PARTITION BY RANGE (day);
+        CREATE TABLE march (day int NOT NULL, owner int, price int CONSTRAINT paid CHECK (price > 0)) DISTRIBUTED BY (day);
+        COMMENT ON CONSTRAINT paid ON march IS 'No credits';
+        ALTER TABLE charge ATTACH PARTITION march FOR VALUES FROM (0) TO (10);
+        ALTER TABLE ONLY charge ALTER price SET DEFAULT 2;
+        ALTER TABLE charge ADD FOREIGN KEY (owner) REFERENCES owner ON DELETE SET NULL (owner) NOT VALID;
+        CREATE VIEW named AS SELECT id, name FROM owner GROUP BY id;
+        CREATE VIEW priced AS SELECT (c).price FROM charge c;
+        INSERT INTO charge (day) VALUES (1)""")
+    expect(db, f"TABLE s{n}.priced", [(2,)])
+    if n % 5:
+        db.execute(f"DROP SCHEMA s{n} CASCADE")
+
+
+def reject(db, n):
+    db.execute(f"CREATE TABLE loaded{n} (i int)")
+    with db.cursor().copy(f"COPY loaded{n} FROM STDIN LOG ERRORS SEGMENT REJECT LIMIT 5") as copy:
+        copy.write("1\nx\n")
+    expect(db, f"SELECT count(*) FROM loaded{n}_errors", [(1,)])
+    db.execute(f"DROP TABLE loaded{n}, loaded{n}_errors")
+
+
+def load_through_link(db, _):
+    db.execute("COPY linked FROM 'latest/*.csv' (FORMAT csv, FILE_LOG 'public.linked_files')")
+    expect(db, "SELECT count(*) FROM linked", [(1,)])
+
+
+WORK = [transfer, audit, statistics, upsert, draw, lock, define, reject, load_through_link]
+CATALOG = """SELECT n.nspname, c.relname, pg_get_viewdef(c.oid), (SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid),
+        (SELECT array_agg(pg_get_constraintdef(k.oid) || coalesce(obj_description(k.oid, 'pg_constraint'), '') ORDER BY conname) FROM pg_constraint k WHERE conrelid = c.oid),
+        (SELECT array_agg(pg_get_expr(adbin, adrelid) ORDER BY adnum) FROM pg_attrdef WHERE adrelid = c.oid)
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid >= 16384 ORDER BY 1, 2"""
+
+
+def command(cluster, *words):
+    done = cluster.command(*words, timeout=600)
+    assert done.returncode == 0, done.stderr
+
+
+def leader(cluster):
+    return cluster.processes(role="coordinator")[0]["host"]
+
+
+def roll(cluster, host, program):
+    """Without a program, it only takes the host's roles away for a moment."""
+    command(cluster, "drain", "--host", host)
+    if program:
         cluster.signal(cluster.processes(host=host))
         time.sleep(1)
+        rig.BINARY = program
         cluster.up()
-    assert cluster.command("undrain", "--host", host).returncode == 0
+    command(cluster, "undrain", "--host", host)
 
 
-rig.BINARY = OLD
-with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
-    cluster.connect().execute(TABLES)
-    rig.BINARY = NEW
-    last = cluster.processes(role="coordinator")[0]["host"]
-    for host in sorted(["h0", "h1", "h2"], key=last.__eq__):
-        drained(cluster, host, restarts=host != last)
-    with cluster.connect(on=cluster.processes(role="coordinator")[0]["host"]) as db:
-        outcomes = [rig.attempt(db, sql) for sql in WHILE_MIXED]
-    assert cluster.command("upgrade").returncode == 0
-    if outcomes[-1] == "55000":
-        cluster.connect().execute(WHILE_MIXED[-1])
-    for day in range(3):
-        cluster.connect(on=f"h{day}").execute(f"INSERT INTO march VALUES ({day}, 100, 7)")
-    stored = cluster.connect().execute("SELECT price, kilos FROM charge ORDER BY day").fetchall()
-is_wrong = "XX001" in outcomes or stored != [(100, 7)] * 3
-rig.verdict(is_wrong, f"while builds were mixed: {outcomes}; afterwards the same INSERT on each coordinator stored {stored}")
+def can_do(cluster, work):
+    with cluster.connect() as db:
+        try:
+            work(db, next(numbers))
+            return True
+        except psycopg.Error as error:
+            print(f"left out {work.__name__}, for which the old program gives {error.sqlstate}")
+            return False
+
+
+def under_load(old, new):
+    faults = Counter()
+    done = Counter()
+    stage = "on the old program"
+    stop = threading.Event()
+
+    def client(cluster, host, repertoire):
+        db = None
+        for work in itertools.takewhile(lambda _: not stop.is_set(), itertools.cycle(repertoire)):
+            try:
+                db = db if db and not db.closed else cluster.connect(on=host)
+                work(db, next(numbers))
+                done[work.__name__] += 1
+            except (psycopg.Error, AssertionError) as error:
+                state = getattr(error, "sqlstate", None)
+                if state not in RETRYABLE and not (state is None and isinstance(error, psycopg.OperationalError)):
+                    faults[f"{stage}, through {host}, {work.__name__}: {state} {re.sub('[0-9]{2,}', 'N', str(error))}"] += 1
+                done[state or "disconnected"] += 1
+                time.sleep(0.1)
+
+    rig.BINARY = old
+    with ExitStack() as stack:
+        files = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = stack.enter_context(rig.Cluster("--load-folder", files, hosts=3, segments_per_host=1))
+        clients = stack.enter_context(ThreadPoolExecutor(9))
+        stack.callback(stop.set)
+        day = files / "day"
+        day.mkdir(parents=True)
+        (day / "a.csv").write_text("1\n")
+        os.symlink("day", day.with_name("latest"))
+        cluster.connect().execute("""CREATE TABLE accounts AS SELECT i AS id, 0 AS balance FROM generate_series(0, 99) i;
+            CREATE TABLE entries (id int, amount int); CREATE TABLE linked (i int);
+            CREATE TABLE fixed AS SELECT i::bigint FROM generate_series(1, 100) i""")
+        able = [work for work in WORK if can_do(cluster, work)]
+        running = [clients.submit(client, cluster, host, able[n::3]) for host in HOSTS for n in range(3)]
+        for program, name in [(new, "forward"), (old, "back"), (new, "forward again")]:
+            # Each build gets to lead a standby of the other.
+            hosts = sorted(HOSTS, key=leader(cluster).__eq__)
+            for host, restart in [(hosts[0], program), (hosts[1], program), (hosts[2], None), (hosts[2], program)]:
+                stage = f"{name}, {'restarting' if restart else 'draining'} {host}"
+                print(stage, flush=True)
+                roll(cluster, host, restart)
+                time.sleep(STAGE_SECONDS)
+        stage = "raising the version"
+        command(cluster, "raise-version")
+        time.sleep(2 * STAGE_SECONDS)
+        stop.set()
+        for future in running:
+            future.result()
+
+        db = cluster.connect()
+        audit(db, 0)
+        stored = Counter(id for id, in db.execute("SELECT id FROM entries WHERE id > 0"))
+        faults["an acknowledged entry is missing"] += len(acknowledged - set(stored))
+        faults["an entry is doubled"] += sum(count > 1 for count in stored.values())
+        faults["a sequence gave a value twice"] += len(drawn) - len(set(drawn))
+        catalogs = [cluster.connect(on=host).execute(CATALOG).fetchall() for host in HOSTS]
+        faults["the coordinators' catalogs differ"] += catalogs != [catalogs[0]] * 3
+        faults["a process panicked"] += cluster.logs().count("panicked")
+    print(dict(done))
+    return [f"{count} times: {fault}" for fault, count in faults.items() if count]
+
+
+def statements(script):
+    """Each ends with a semicolon at the end of a line, outside dollar quotes. Those that copy through the client are left out."""
+    text = ""
+    for line in script.read_text().splitlines(keepends=True):
+        text += "" if line.startswith("--") else line
+        if text.rstrip().endswith(";") and len(re.findall(r"\$[a-z]*\$", text)) % 2 == 0:
+            if not re.search(r"(FROM|TO) STD(IN|OUT)", text, re.IGNORECASE):
+                yield text.strip()
+            text = ""
+
+
+def answers(cluster, host, script):
+    def answer(sql):
+        with suppress(Exception):
+            outcome = rig.attempt(db, sql)
+            return outcome if isinstance(outcome, str) else sorted(map(repr, outcome))
+
+    with closing(cluster.connect(on=host)) as db:
+        db.execute(f"CREATE SCHEMA {script.stem}; SET search_path = {script.stem}; SET statement_timeout = '1min'")
+        return [answer(sql) for sql in statements(script)]
+
+
+def by_scripts(old, new, pattern):
+    scripts = sorted((TESTS / "sql/scripts").glob(f"{pattern}.sql"))
+
+    def run(of_leader, of_others):
+        """The sessions are on the leader, as they all are at version 1."""
+        rig.BINARY = old if old in (of_leader, of_others) else new
+        with rig.Cluster(hosts=3, segments_per_host=1) as cluster, ThreadPoolExecutor(4) as sessions:
+            if of_leader != of_others:
+                for host in ["h0"] if of_leader == new else ["h1", "h2"]:
+                    roll(cluster, host, new)
+            while leader(cluster) != "h0":
+                roll(cluster, leader(cluster), None)
+            return list(sessions.map(lambda script: answers(cluster, "h0", script), scripts))
+
+    of_old = run(old, old)
+    of_new = run(new, new)
+    faults = []
+    for through, programs in [("new", (new, old)), ("old", (old, new))]:
+        for script, *outcomes in zip(scripts, of_old, of_new, run(*programs)):
+            for sql, was, will_be, mixed in zip(statements(script), *outcomes):
+                if was == will_be != mixed:
+                    faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:200]}, not {str(was)[:200]}")
+    return faults
+
+
+parser = argparse.ArgumentParser(usage=__doc__)
+parser.add_argument("programs", nargs=2, type=lambda name: str(Path(name).resolve()))
+parser.add_argument("--scripts", nargs="?", const="*")
+options = parser.parse_args()
+found = by_scripts(*options.programs, options.scripts) if options.scripts else under_load(*options.programs)
+rig.verdict(found, "\n".join(found) or "nothing went wrong")

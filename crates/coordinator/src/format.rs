@@ -17,7 +17,6 @@ use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, Copy
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
-use crate::later_fields::KeepsLaterFields;
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
@@ -91,10 +90,9 @@ model::formats! {
     struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
-    #[since(V2)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
+    #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool }
     #[since(V2)] call CountClients {}
-    #[since(V2)] call KeepsLaterFields {}
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
     newtype HeldLocks(BTreeMap<Lockable, Vec<LockMode>>)
     enum ReadPreference { 0 => Primary, 1 => LessBusy, 2 => Mirror }

@@ -19,7 +19,7 @@ use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
 use crate::snapshot::Pins;
-use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, later_fields, layout, version, vouching};
+use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, layout, version, vouching};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -65,7 +65,6 @@ impl Coordinator {
         layout::serve(&peers.network, &coordinator);
         version::serve(&peers.network, &coordinator);
         vouching::serve(&peers.network, &coordinator);
-        later_fields::serve(&peers.network);
         handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 

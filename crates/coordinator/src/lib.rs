@@ -33,7 +33,6 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
-mod later_fields;
 mod layout;
 mod leader;
 mod leadership;

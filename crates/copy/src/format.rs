@@ -5,5 +5,5 @@ use plan::FileVersion;
 use crate::folder::Listed;
 
 model::formats! {
-    struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V2)] 2 => real_name: Option<String> }
+    struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V3)] 2 => real_name: Option<String> }
 }

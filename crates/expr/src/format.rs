@@ -23,7 +23,7 @@ model::formats! {
         10 => PercentileCont,
         11 => PercentileDisc,
         12 => Mode,
-        #[since(V2)] 13 => PowerSums,
+        #[since(V3)] 13 => PowerSums,
     }
 
     struct Aggregate {

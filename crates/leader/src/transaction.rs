@@ -12,6 +12,7 @@ use coordinator::{Changes, HeldLocks, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
+use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, Result, SqlState, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
@@ -151,7 +152,6 @@ impl Transaction {
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
-        self.leader.log.check_all_would_keep(&changes.catalog).await?;
         let changed_rows = std::mem::take(&mut self.changed_rows).into_iter().collect();
         let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
         // If the request never reached the transaction, this ends it.
@@ -181,8 +181,11 @@ impl Transaction {
 
 /// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
 async fn release(link: &Link, txn: TxnId, kept: HeldLocks, number: u64) -> bool {
+    // Without its number, a request that comes twice could free a later lock.
+    let is_numbered = version::allows(FormatVersion::V3);
     loop {
         match link.call(ReleaseLocks { link: link.id, txn, kept: kept.clone(), number }).await {
+            Err(CallError::Lost(_)) if !is_numbered => return false,
             Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
             outcome => return outcome.is_ok(),
         }

@@ -46,11 +46,11 @@ crate::formats! {
         140 => IntendAppend,
         141 => IntendModify,
         142 => IntendExclusive,
-        #[since(V2)] 143 => RowShare,
-        #[since(V2)] 144 => ShareUpdate,
-        #[since(V2)] 145 => Share,
-        #[since(V2)] 146 => ShareRow,
-        #[since(V2)] 147 => IntendShareUpdate,
+        #[since(V3)] 143 => RowShare,
+        #[since(V3)] 144 => ShareUpdate,
+        #[since(V3)] 145 => Share,
+        #[since(V3)] 146 => ShareRow,
+        #[since(V3)] 147 => IntendShareUpdate,
     }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
@@ -83,7 +83,7 @@ crate::formats! {
     enum Since {
         0 => Statement(0 => statement: StatementNumber),
         1 => Commit(0 => commit: CommitNumber),
-        #[since(V2)] 2 => Superseded,
+        #[since(V3)] 2 => Superseded,
     }
 
     enum Type {

@@ -26,9 +26,28 @@ const FIRST: RuleSet = RuleSet::of(&[
     PerfectHashGrouping, PartialAggregationBypass, RadixSort, StringPrefixSort,
 ]);
 
+#[rustfmt::skip]
+const ADDED_IN_V2: RuleSet = RuleSet::of(&[
+    RoundedFloatCast, SumOffsetFactoring, ArrayAggTopN, DistinctGroupingSetReuse, SetOperationToJoin,
+    ProjectionAfterLimit, PartialUpdate, IncrementalKeyCheck, DependentKeyElimination, EmptinessProbes, MirrorReads,
+    TableBroadcast, CappedBroadcast, Replanning, Checkpoints, LargeKeyFilter, IntermediateKeyFilter, PredicateTransfer,
+    AntiJoinPrefilter, PartitionPruning, LongKeyDigests, GroupingSubsetMotion, SingleStageDistinct, BitmapDistinctCount,
+    AggregatesAfterLimit, FirstGroups, LateMaterialization, EarlyTextEvaluation, WindowOverPeerGroups, PiecewiseWindow,
+    CommonKeyWindowSplit, WeightedPercentiles, PercentileCoarsening, BloomFilterPruning, TopNPruning,
+    MetadataAggregation, DisjunctiveJoin, PartitionedHashJoin, HashDistinctAggregation, SingleGroupBatches,
+    UncodedGroupKeys, HashedWindowPartitions, ColumnPatches, NarrowMotionBuffers, PartitionedMotion,
+    DeferredMotionWakeups, MotionCollectors, LargeMotionAllowances, CommonSubexpressions, RegexShortcuts,
+]);
+
 impl Rule {
     /// The cluster version that introduced the rule.
     pub fn since(self) -> FormatVersion {
-        if FIRST.contains(self) { FormatVersion::FIRST } else { NEWEST }
+        if FIRST.contains(self) {
+            FormatVersion::FIRST
+        } else if ADDED_IN_V2.contains(self) {
+            FormatVersion::V2
+        } else {
+            NEWEST
+        }
     }
 }

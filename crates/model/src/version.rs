@@ -23,10 +23,10 @@ pub struct FormatVersion(pub u16);
 impl FormatVersion {
     /// Release 0.1.
     pub const FIRST: FormatVersion = FormatVersion(1);
-    /// The release after 0.1, which has yet to be made.
+    /// Build 220bd883, which has been deployed.
     pub const V2: FormatVersion = FormatVersion(2);
-    /// The forms that were added after 220bd883. It does not yet have a number of its own.
-    pub const V3: FormatVersion = FormatVersion::V2;
+    /// The next release, which has yet to be made.
+    pub const V3: FormatVersion = FormatVersion(3);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -40,9 +40,9 @@ impl Default for FormatVersion {
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// The version of whatever no release has.
-pub const NEWEST: FormatVersion = FormatVersion::V2;
+pub const NEWEST: FormatVersion = FormatVersion::V3;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
-pub const LAST_RELEASED: FormatVersion = FormatVersion::FIRST;
+pub const LAST_RELEASED: FormatVersion = FormatVersion::V2;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };

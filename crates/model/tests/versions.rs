@@ -57,6 +57,6 @@ fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_ris
     assert_eq!((before.version(), after.version()), (FormatVersion::FIRST, FormatVersion::V2));
     for &rule in Rule::ALL {
         assert_eq!(before.is_enabled(rule), rule.since() == FormatVersion::FIRST, "{rule}");
-        assert!(after.is_enabled(rule), "{rule}");
+        assert_eq!(after.is_enabled(rule), rule.since() <= FormatVersion::V2, "{rule}");
     }
 }

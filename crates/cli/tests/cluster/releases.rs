@@ -34,6 +34,16 @@ async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writ
     }
 }
 
+async fn start(release: &str) -> Cluster {
+    let cluster = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases").join(release)).await;
+    let files = cluster.scratch("load");
+    fs::create_dir_all(&files).unwrap();
+    fs::write(files.join("rows.csv"), "1\nx\n").unwrap();
+    edit_config(&cluster, |config| config.load_folder = Some(files));
+    cluster.up().await;
+    cluster
+}
+
 /// The folder gets this test's ports, as an operator would give them. It has no secrets, so `up` makes new ones.
 async fn unpack(release: &Path) -> Cluster {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
@@ -82,8 +92,7 @@ async fn check_writes(session: &Session) {
 
 #[tokio::test]
 async fn standbys_forward_their_clients_until_the_version_is_raised() {
-    let cluster = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/0.1")).await;
-    cluster.up().await;
+    let cluster = start("0.1").await;
     for is_raised in [false, true] {
         let status = cluster.await_health().await;
         let session = cluster.connect_at(&status.one(Role::Standby).host).await;
@@ -98,6 +107,87 @@ async fn standbys_forward_their_clients_until_the_version_is_raised() {
             (left().await == u8::from(is_raised).to_string()).then_some(())
         })
         .await;
+        cluster.ledgerline(&["raise-version"]).await.unwrap();
+    }
+}
+
+/// Each worked at 220bd883, and uses a later form once it may.
+const WORK_OF_VERSION_2: &[&str] = &[
+    "CREATE SCHEMA work; SET search_path = work",
+    "SELECT stddev(id), var_pop(amount) FROM books.entries",
+    "SELECT array_agg(n) OVER (ORDER BY n % 2 RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM (TABLE freight.sorted ORDER BY n) s",
+    "CREATE TABLE owner (id int PRIMARY KEY, name text CHECK (name <> '') NO INHERIT, ticket serial)",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO owner VALUES (1, 'ann') ON CONFLICT DO NOTHING; COMMIT",
+    "BEGIN; SAVEPOINT s; LOCK owner IN ROW SHARE MODE; LOCK owner IN SHARE UPDATE EXCLUSIVE MODE; ROLLBACK TO s",
+    "LOCK owner IN SHARE MODE; LOCK owner IN SHARE ROW EXCLUSIVE MODE; COMMIT",
+    "SET lock_timeout = '1min'; SELECT pg_advisory_lock(1); ALTER SEQUENCE owner_ticket_seq INCREMENT 2",
+    "INSERT INTO owner VALUES (2, 'bob')",
+    "VACUUM owner",
+    "CREATE TABLE loaded (n int); COPY loaded FROM 'rows.csv' LOG ERRORS SEGMENT REJECT LIMIT 5",
+    "CLUSTER freight.sorted",
+    "CREATE VIEW named AS SELECT id, name FROM owner GROUP BY id",
+    "CREATE TABLE charge (day int, owner int, price int DEFAULT 1) DISTRIBUTED BY (day) PARTITION BY RANGE (day)",
+    "CREATE TABLE march (day int NOT NULL, owner int, price int CONSTRAINT paid CHECK (price > 0)) DISTRIBUTED BY (day)",
+    "COMMENT ON CONSTRAINT paid ON march IS 'Paid'; ALTER TABLE charge ATTACH PARTITION march FOR VALUES FROM (0) TO (9)",
+    "ALTER TABLE ONLY charge ALTER price SET DEFAULT 2",
+    "ALTER TABLE charge ADD FOREIGN KEY (owner) REFERENCES owner ON DELETE SET NULL (owner) NOT VALID",
+    "CREATE EXTERNAL TABLE inbox (n int) LOCATION ('a') FORMAT 'CSV' LOG ERRORS INTO freight.inbox_errors SEGMENT REJECT LIMIT 5",
+];
+
+/// The session is on a standby, so that what it asks of the leader is encoded too.
+#[tokio::test]
+async fn what_worked_at_version_2_needs_no_later_form() {
+    let cluster = start("220bd883").await;
+    let status = cluster.await_health().await;
+    assert_eq!(status.version, Some(2));
+    let session = cluster.connect_at(&status.one(Role::Standby).host).await;
+    let reordered = "CREATE TABLE april (day int, price int, owner int) DISTRIBUTED BY (day);
+        ALTER TABLE charge ATTACH PARTITION april FOR VALUES FROM (10) TO (19)";
+    for is_raised in [false, true] {
+        for sql in WORK_OF_VERSION_2 {
+            session.run(sql).await;
+        }
+        // A coordinator of that build would have forgotten it, and would store the columns in the wrong order.
+        let comments = session.value("SELECT count(*) FROM pg_description WHERE description = 'Paid'").await;
+        assert_eq!(comments, u8::from(is_raised).to_string());
+        match is_raised {
+            true => session.run(reordered).await,
+            false => assert!(session.error(reordered).await.starts_with("55000")),
+        }
+        session.run("DROP SCHEMA work CASCADE").await;
+        cluster.ledgerline(&["raise-version"]).await.unwrap();
+    }
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn views_that_220bd883_stored_keep_their_fields_and_keys() {
+    let cluster = start("220bd883").await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    // The tables' owner has no right to the views.
+    session.run("GRANT USAGE ON SCHEMA freight TO alice; ALTER TABLE freight.rate OWNER TO alice").await;
+    session.run("REVOKE ALL ON FUNCTION freight.doubled, freight.usual_rate FROM public").await;
+    let views = "SELECT * FROM freight.prices, freight.expanded, freight.usual_price, freight.kept_prices, freight.early_prices";
+    let before = session.rows(views).await;
+    for is_raised in [false, true] {
+        session.run("BEGIN").await;
+        for (table, role) in [("rate", "alice"), ("charge", "NONE")] {
+            session.run(&format!("SET ROLE {role}")).await;
+            for (old, new) in [("price", "spare"), ("kilos", "price"), ("spare", "kilos")] {
+                session.run(&format!("ALTER TABLE freight.{table} RENAME {old} TO {new}")).await;
+            }
+        }
+        session.run("REFRESH MATERIALIZED VIEW freight.kept_prices").await;
+        assert_eq!(session.rows(views).await, before);
+        session.run(if is_raised { "COMMIT" } else { "ROLLBACK" }).await;
+        assert_eq!(session.rows(views).await, before);
+
+        for change in ["charge DROP kilos, DROP price", "shipper DROP CONSTRAINT shipper_pkey"] {
+            session.run("BEGIN; ALTER TABLE freight.charge DROP CONSTRAINT charge_shipper_fkey").await;
+            assert!(session.error(&format!("ALTER TABLE freight.{change}")).await.starts_with("2BP01"), "{change}");
+            session.run("ROLLBACK").await;
+        }
         cluster.ledgerline(&["raise-version"]).await.unwrap();
     }
 }

@@ -65,3 +65,34 @@ INSERT INTO late DEFAULT VALUES;
 CREATE VIEW late_view AS SELECT n + 1 AS successor FROM late;
 GRANT INSERT ON late TO alice;
 COMMENT ON VIEW late_view IS 'Made last';
+
+-- What format version 2 added.
+CREATE SCHEMA freight;
+CREATE TABLE freight.shipper (id serial PRIMARY KEY, name text NOT NULL, terms jsonb, ticket int GENERATED ALWAYS AS IDENTITY);
+INSERT INTO freight.shipper (name, terms) SELECT 'shipper ' || n, jsonb_build_object('days', n) FROM generate_series(1, 20) n;
+CREATE TABLE freight.charge (
+    day int, shipper int REFERENCES freight.shipper, kilos int, price int, memo text
+) DISTRIBUTED BY (day) PARTITION BY RANGE (day);
+CREATE TABLE freight.early PARTITION OF freight.charge FOR VALUES FROM (0) TO (10);
+CREATE TABLE freight.attached (LIKE freight.charge, CONSTRAINT is_paid CHECK (price > 0)) DISTRIBUTED BY (day);
+COMMENT ON CONSTRAINT is_paid ON freight.attached IS 'Forgotten when it is attached';
+ALTER TABLE freight.charge ATTACH PARTITION freight.attached FOR VALUES FROM (10) TO (20);
+CREATE INDEX by_memo ON freight.charge (memo);
+INSERT INTO freight.charge SELECT n % 20, n % 20 + 1, 7, 100, 'consignment ' || n FROM generate_series(1, 60000) n;
+UPDATE freight.charge SET kilos = 8 WHERE shipper <= 15;
+CREATE TABLE freight.sorted AS SELECT 1000 - n AS n FROM generate_series(1, 1000) n;
+CREATE INDEX in_order ON freight.sorted (n);
+CLUSTER freight.sorted USING in_order;
+CREATE EXTERNAL TABLE freight.inbox (n int) LOCATION ('inbox/*.csv') FORMAT 'CSV' LOG ERRORS SEGMENT REJECT LIMIT 5;
+CREATE FUNCTION freight.doubled(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 2 * n; END';
+
+-- Definitions that take fields of rows, and one that relies on a key.
+CREATE TABLE freight.rate (kilos int, price int);
+INSERT INTO freight.rate VALUES (7, 100);
+CREATE FUNCTION freight.usual_rate() RETURNS freight.rate LANGUAGE sql IMMUTABLE AS 'SELECT 7, 100';
+CREATE VIEW freight.prices AS SELECT (r).price, freight.doubled((r).kilos) AS doubled FROM freight.rate r;
+CREATE VIEW freight.expanded AS SELECT (r).* FROM freight.rate r;
+CREATE VIEW freight.usual_price AS SELECT (u).price FROM freight.usual_rate() u;
+CREATE MATERIALIZED VIEW freight.kept_prices AS SELECT (r).price FROM freight.rate r;
+CREATE VIEW freight.early_prices AS SELECT DISTINCT (e).price FROM freight.early e;
+CREATE VIEW freight.names AS SELECT id, name FROM freight.shipper GROUP BY id;

@@ -160,7 +160,7 @@ impl Room {
             return Ok(None);
         }
         // A change that does not apply now might by the time of its record, and would then not have been measured.
-        let changed = catalog.with_logged(changes)?;
+        let changed = catalog.with(changes)?;
         let dropped_storages = applied.state.dropped_storage_count();
         let before = Amounts::used_by(catalog, dropped_storages);
         let mut after = Amounts::used_by(&changed, dropped_storages);
@@ -277,40 +277,4 @@ pub fn one_message_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Entry
         before < APPEND_BYTES
     };
     entries.take_while(has_room).cloned().collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use model::catalog::{Access, DEFAULT_SCHEMA, Definition, ObjectClass, QualifiedName, Relation, View};
-    use model::{Epoch, ObjectId, Term, TxnId};
-    use protocol::ClusterLayout;
-    use protocol::{ClusterState, Command, CommitRecord};
-
-    use super::*;
-
-    fn view(name: &str, keyed_tables: &[ObjectId]) -> Relation {
-        let query = Definition { keyed_tables: keyed_tables.to_vec(), ..Definition::default() };
-        let name = QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: name.to_owned() };
-        Relation::View(Arc::new(View { id: ObjectId(20), name, columns: Vec::new(), query }))
-    }
-
-    #[test]
-    fn there_is_room_for_a_change_from_a_coordinator_that_lacks_a_later_field() {
-        let access = Access::new(ObjectClass::Relation, RoleId::BOOTSTRAP);
-        let record = CommitRecord {
-            txn: TxnId { term: Term(1), sequence: 0 },
-            prepared_in: Epoch(0),
-            segments: Default::default(),
-            storages: Vec::new(),
-            catalog: vec![CatalogChange::Create(view("a", &[ObjectId(19)]), access)],
-            digests: Vec::new(),
-        };
-        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 3));
-        state.apply(Term(1), &Command::Commit(record)).unwrap();
-        let (history, dropped_access) = Default::default();
-        let applied = Applied { term: Term(1), state, history, dropped_access, log_bytes: 0 };
-        let (_, applied) = watch::channel(Arc::new(applied));
-        let rename = [CatalogChange::Replace { old: view("a", &[]), new: view("b", &[]) }];
-        assert!(Room::new(1 << 30).reserve(&applied, &rename, 0).is_ok());
-    }
 }

@@ -72,12 +72,12 @@ model::formats! {
         0 => vote: Option<VoteRecord>,
         1 => last: Option<EntryId>,
         2 => has_lost_log: bool,
-        #[advisory(V2)] 3 => has_continuity: bool,
-        #[advisory(V2)] 4 => sends_pieces: bool,
+        #[advisory(V3)] 3 => has_continuity: bool,
+        #[advisory(V3)] 4 => sends_pieces: bool,
     }
 
     call CopyImage {}
-    #[since(V2)] call CopyPiece { 0 => from: CoordinatorId, 1 => transfer: u64, 2 => offset: u64 }
+    #[since(V3)] call CopyPiece { 0 => from: CoordinatorId, 1 => transfer: u64, 2 => offset: u64 }
     struct Piece { 0 => bytes: Bytes, 1 => is_last: bool }
 
     struct ImageReply {

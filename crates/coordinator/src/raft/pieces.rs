@@ -23,7 +23,7 @@ use super::store::{Image, Store};
 const PIECE_BYTES: usize = 4 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Asks for the whole image in one message, which is all that cluster version 1 allows.
+/// Asks for the whole image in one message, which is all that cluster versions 1 and 2 allow.
 pub(super) struct CopyImage;
 
 impl Call for CopyImage {
@@ -95,7 +95,7 @@ pub async fn copy_image(peers: &Peers, peer: CoordinatorId, sends_pieces: bool) 
         return Ok(peers.call(peer, &CopyImage, CALL_TIMEOUT).await?.into());
     }
     // An empty disk does not show the cluster version, but the peer could not have said so below this one.
-    version::activate(FormatVersion::V2)?;
+    version::activate(FormatVersion::V3)?;
     let transfer = rand::random();
     let mut encoded = Vec::new();
     loop {

@@ -1,6 +1,6 @@
 //! Chooses among the overloads of a function or operator.
 
-use model::version::{self, NEWEST};
+use model::version::{self, FormatVersion, NEWEST};
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::{check_one_shape, required};
@@ -180,8 +180,11 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     let mut candidates = overloads(name).to_vec();
     let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &is_passable);
     candidates.retain(fits);
-    if candidates.is_empty() && overloads_at(NEWEST, name).iter().any(fits) {
-        version::require(NEWEST, signature(name, types))?;
+    let mut versions = (FormatVersion::FIRST.0..=NEWEST.0).map(FormatVersion);
+    if candidates.is_empty()
+        && let Some(since) = versions.find(|version| overloads_at(*version, name).iter().any(fits))
+    {
+        version::require(since, signature(name, types))?;
     }
 
     // An operator first takes an unknown operand to be of the other's type.

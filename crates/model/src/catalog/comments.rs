@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, changed_meanwhile};
+use super::{Catalog, CatalogChange, Relation, changed_meanwhile};
 use crate::{ColumnNumber, ObjectId, Result, RoleId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +45,16 @@ impl Catalog {
         let orphans: Vec<_> = own.filter(|subject| !self.has_subject(*subject)).collect();
         for subject in orphans {
             self.comments.remove(&subject);
+        }
+    }
+
+    /// A build of format version 2 forgets these when a table is attached, and all builds must apply a log alike.
+    pub fn forget_comments_on_checks_of_partitions(&mut self, applied: &[CatalogChange]) {
+        for change in applied {
+            let CatalogChange::Replace { new: Relation::Partition(partition), .. } = change else { continue };
+            for check in &partition.checks {
+                self.comments.remove(&Subject::Object(partition.id, Part::Constraint(check.id)));
+            }
         }
     }
 

@@ -53,7 +53,7 @@ crate::formats! {
         0 => range_table: Arc<[RangeEntry]>,
         1 => terms: Arc<[Term]>,
         2 => dependencies: Arc<[ObjectId]>,
-        #[since(V2)] 3 => keyed_tables: Vec<ObjectId>,
+        #[since(V3)] 3 => keyed_tables: Vec<ObjectId>,
     }
 
     struct RangeEntry { 0 => relation: ObjectId, 1 => alias: Option<String> }
@@ -88,7 +88,7 @@ crate::formats! {
         #[since(V2)] 12 => has_default_distribution: bool,
         #[since(V2)] 13 => external: Option<External>,
         #[since(V2)] 14 => materialized: Option<Materialized>,
-        #[since(V2)] 15 => log_of: Option<ObjectId>,
+        #[since(V3)] 15 => log_of: Option<ObjectId>,
     }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
@@ -100,7 +100,7 @@ crate::formats! {
         3 => rejects: Option<ExternalRejects>,
     }
 
-    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool, #[since(V2)] 4 => label: Option<String> }
+    struct ExternalRejects { 0 => limit: u64, 1 => is_percent: bool, 2 => log: Option<ObjectId>, 3 => owns_log: bool, #[since(V3)] 4 => label: Option<String> }
 
     struct Index {
         0 => id: ObjectId,
@@ -121,8 +121,8 @@ crate::formats! {
         3 => table: ObjectId,
         4 => referenced: Vec<ColumnNumber>,
         5 => options: ForeignKeyOptions,
-        #[since(V2)] 6 => set_on_delete: Vec<ColumnNumber>,
-        #[since(V2)] 7 => is_unvalidated: bool,
+        #[since(V3)] 6 => set_on_delete: Vec<ColumnNumber>,
+        #[since(V3)] 7 => is_unvalidated: bool,
     }
 
     struct ForeignKeyOptions {
@@ -182,7 +182,7 @@ crate::formats! {
         1 => name: String,
         2 => condition: Definition,
         #[since(V2)] 3 => is_unvalidated: bool,
-        #[since(V2)] 4 => is_uninherited: bool,
+        #[since(V3)] 4 => is_uninherited: bool,
     }
 
     enum Distribution {
@@ -326,7 +326,7 @@ crate::formats! {
         2 => table: ObjectId,
         3 => label: Option<String>,
         4 => checks: Vec<CheckConstraint>,
-        #[since(V2)] 5 => own: Option<OwnColumns>;
+        #[since(V3)] 5 => own: Option<OwnColumns>;
         columns
     }
 

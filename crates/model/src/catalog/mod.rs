@@ -19,7 +19,6 @@ mod own_columns;
 mod partitions;
 mod premises;
 mod removal;
-mod replay;
 mod roles;
 mod routines;
 mod sequences;
@@ -290,18 +289,21 @@ impl Relation {
         }
     }
 
+    pub fn query_mut(&mut self) -> Option<&mut Definition> {
+        match self {
+            Relation::View(view) => Some(&mut Arc::make_mut(view).query),
+            Relation::Table(table) => Some(&mut Arc::make_mut(table).materialized.as_mut()?.query),
+            Relation::Partition(_) | Relation::Sequence(_) => None,
+        }
+    }
+
     /// Its query, defaults and checks.
     pub fn definitions(&self) -> impl Iterator<Item = &Definition> {
         let own = self.as_partition().and_then(|partition| partition.own.as_ref());
         let own_defaults = own.into_iter().flat_map(|own| &own.defaults).flat_map(|(_, default)| default);
-        self.stated_definitions().chain(own_defaults)
-    }
-
-    /// The same, but for a partition's own defaults.
-    fn stated_definitions(&self) -> impl Iterator<Item = &Definition> {
         let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
         let checks = self.checks().iter().map(|check| &check.condition);
-        self.query().into_iter().chain(defaults).chain(checks)
+        self.query().into_iter().chain(defaults).chain(checks).chain(own_defaults)
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
@@ -491,17 +493,9 @@ impl Catalog {
 
     /// The catalog after all of these changes, or why one of them cannot apply.
     pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
-        self.with_each(changes, Catalog::apply)
-    }
-
-    fn with_each(
-        &self,
-        changes: &[CatalogChange],
-        apply: impl Fn(&mut Catalog, &CatalogChange) -> Result<()>,
-    ) -> Result<Catalog> {
         let mut next = self.clone();
         for change in changes {
-            apply(&mut next, change)?;
+            next.apply(change)?;
             next.newest.note(change);
         }
         let repartitioned = changes.iter().filter_map(|change| match change {
@@ -642,7 +636,7 @@ impl Catalog {
         if relation.references().any(|id| self.get(id).is_none()) {
             return Err(changed_meanwhile());
         }
-        if relation.routines_known_to_all().any(|id| self.routine(id).is_none()) {
+        if relation.called_routines().any(|id| self.routine(id).is_none()) {
             return Err(routine_changed_meanwhile());
         }
         relation.as_table().map_or(Ok(()), |table| table.validate())?;

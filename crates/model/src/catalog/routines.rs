@@ -222,7 +222,7 @@ impl Catalog {
         let dropped = self.remove_routine(id)?;
         self.access.remove(&id);
         self.forget_orphaned_comments(id);
-        let caller = self.relations().find(|relation| relation.routines_known_to_all().any(|called| called == id));
+        let caller = self.relations().find(|relation| relation.called_routines().any(|called| called == id));
         caller.map_or(Ok(()), |caller| Err(still_needed(&format!("function {}", dropped.signature()), caller.name())))
     }
 }

@@ -56,7 +56,7 @@ impl Pass<'_> {
             if !tells_peers_apart(&call) {
                 by_peers.push((result, call));
             } else if call.looks_at_peers() && excludes_peers {
-                if version::allows(FormatVersion::V2) {
+                if version::allows(FormatVersion::V3) {
                     tie_breakers = vec![ascending(number.into())];
                 }
                 by_peers.push((result, call));

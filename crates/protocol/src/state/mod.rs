@@ -368,7 +368,10 @@ impl ClusterState {
         if !record.storages.iter().all(|storage| known.contains(storage)) {
             return Err(changed_meanwhile());
         }
-        let catalog = self.catalog.with_logged(&record.catalog)?;
+        let mut catalog = self.catalog.with(&record.catalog)?;
+        if self.version < FormatVersion::V3 {
+            catalog.forget_comments_on_checks_of_partitions(&record.catalog);
+        }
         let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
         Ok((catalog, dropped.into_iter().collect()))
     }

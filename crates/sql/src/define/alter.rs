@@ -205,8 +205,12 @@ impl Binder<'_> {
             return Ok(());
         }
         let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == old.id);
-        let needs_it = |view: &&Relation| view.query().is_some_and(|query| query.keyed_tables.iter().any(is_of_table));
-        let views: Vec<_> = self.catalog.relations().filter(needs_it).map(Relation::id).collect();
+        let reads_it =
+            |view: &&Relation| view.query().is_some_and(|query| query.relations().any(|id| is_of_table(&id)));
+        let mut views = Vec::new();
+        for view in self.catalog.relations().filter(reads_it) {
+            views.extend(self.keyed_tables_of(view)?.iter().any(is_of_table).then(|| view.id()));
+        }
         for view in &views {
             self.cascade_to(&self.catalog.describe(*view), cascade)?;
         }
@@ -214,6 +218,12 @@ impl Binder<'_> {
     }
 
     fn alter_table<'s>(&mut self, table: &mut Table, action: &'s Alteration, rows: &mut RowChanges<'s>) -> Result<()> {
+        if let Alteration::RenameColumn { old: column, .. }
+        | Alteration::DropColumn { name: column, .. }
+        | Alteration::SetType { column, .. } = action
+        {
+            self.number_fields_in_views(table, column)?;
+        }
         let has = |name: &str| table.columns.iter().any(|column| column.name == name);
         match action {
             Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {

@@ -1,6 +1,7 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
 use model::catalog::{CatalogChange, DATABASE, Part, Relation, Subject, no_such_schema};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -58,6 +59,9 @@ impl Binder<'_> {
             }
             Commented::Constraint { name, table } => {
                 let relation = relation(table)?;
+                if relation.as_partition().is_some() {
+                    version::require(FormatVersion::V3, "a comment on a partition's check")?;
+                }
                 let found = relation.constraints().find(|constraint| constraint.name() == name);
                 let missing =
                     || missing(SqlState::UNDEFINED_OBJECT, &format!("constraint \"{name}\" for table"), &relation);

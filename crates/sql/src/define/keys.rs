@@ -148,8 +148,11 @@ impl Binder<'_> {
             ConstraintRule::KeyUsingIndex(index, key) => promote_index(table, name, index, *key),
             ConstraintRule::Foreign { columns, table: other, referenced, options, set_on_delete, is_unvalidated } => {
                 let mut foreign = self.foreign_key(table, name, columns, (other, referenced), *options)?;
-                foreign.set_on_delete = column_numbers(table, set_on_delete)?;
-                foreign.is_unvalidated = *is_unvalidated;
+                let set_columns = column_numbers(table, set_on_delete)?;
+                if version::allows(FormatVersion::V3) {
+                    foreign.set_on_delete = set_columns;
+                    foreign.is_unvalidated = *is_unvalidated;
+                }
                 if let Some(stranger) = set_on_delete.iter().find(|name| !columns.contains(name)) {
                     let message =
                         format!("column \"{stranger}\" referenced in ON DELETE SET action must be part of foreign key");
@@ -174,7 +177,7 @@ impl Binder<'_> {
         let only = Vec::from_iter(used.exactly_one().ok().map(|column| column.name.clone()));
         let derived = || derived_name(&table.name.name, &only, "check", |name| has_constraint(table, name));
         let name = name.map_or_else(derived, str::to_owned);
-        let is_uninherited = is_uninherited && version::allows(FormatVersion::V2);
+        let is_uninherited = is_uninherited && version::allows(FormatVersion::V3);
         table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition, is_unvalidated, is_uninherited });
         Ok(())
     }

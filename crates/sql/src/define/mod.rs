@@ -6,6 +6,7 @@
 mod alter;
 mod comment;
 mod drop;
+mod earlier_views;
 mod external;
 mod grants;
 mod index;

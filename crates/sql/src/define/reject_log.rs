@@ -50,7 +50,7 @@ impl Binder<'_> {
                 RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
             let name = self.place(name, false)?;
             let segments = self.environment.segments();
-            let log_of = (named.is_none() && version::allows(FormatVersion::V2)).then_some(loaded.id);
+            let log_of = (named.is_none() && version::allows(FormatVersion::V3)).then_some(loaded.id);
             let log = Table { segments, log_of, ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
@@ -65,7 +65,7 @@ impl Binder<'_> {
 
     /// A label for a new external table, if its name is taken in its log.
     pub(super) fn distinct_label(&self, table: &Table, log: ObjectId) -> Option<String> {
-        if !self.is_label_taken(&table.name.name, table, log) {
+        if !version::allows(FormatVersion::V3) || !self.is_label_taken(&table.name.name, table, log) {
             return None;
         }
         let qualified = format!("{}.{}", table.name.schema, table.name.name);
@@ -80,7 +80,7 @@ impl Binder<'_> {
         let Some(log) = external.log().filter(|_| old.name().name != table.name.name) else { return new };
         let may_relabel =
             external.own_log().is_some() || self.catalog.privileges(self.user(), log).contains(Privileges::INSERT);
-        if may_relabel && !self.is_label_taken(&table.name.name, table, log) {
+        if !version::allows(FormatVersion::V3) || may_relabel && !self.is_label_taken(&table.name.name, table, log) {
             return new;
         }
         let mut table = Table::clone(table);

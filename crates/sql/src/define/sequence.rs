@@ -132,7 +132,9 @@ impl Binder<'_> {
                 let SequenceClauses { ty, start, increment, min, max, cache, cycles, .. } = clauses;
                 let has_numbers = [start, increment, cache].iter().any(|it| it.is_some()) || min.or(*max).is_some();
                 // As in PostgreSQL, a rollback then undoes what the transaction has done to the count since.
-                if clauses.restart.is_none() && (has_numbers || ty.is_some() || cycles.is_some()) {
+                let continues = clauses.restart.is_none() && (has_numbers || ty.is_some() || cycles.is_some());
+                // An earlier leader would go on giving out the old counter's values meanwhile.
+                if continues && version::allows(FormatVersion::V3) {
                     self.continued_sequence = Some(old.id);
                 }
                 self.change_sequence(old.id, clauses)?;

@@ -76,7 +76,7 @@ impl Request<'_, '_> {
     pub fn spread(&mut self, name: &str, value: Expr) -> Result<Expr> {
         refuse(self.distinct, &format!("{name} with DISTINCT"))?;
         let is_narrow = matches!(value.ty(), Type::Int2 | Type::Int4 | Type::Decimal { precision: ..=9, .. });
-        if value.ty().is_exact_number() && !is_narrow && version::allows(FormatVersion::V2) {
+        if value.ty().is_exact_number() && !is_narrow && version::allows(FormatVersion::V3) {
             let terms = expr::call("(power_sums)", vec![as_decimal(value)?])?;
             let sums = self.add(AggregateFunction::PowerSums, vec![terms], Vec::new(), Type::Bytea);
             let flag = |is_set| if is_set { Expr::TRUE } else { Expr::FALSE };

@@ -14,8 +14,11 @@ mod query;
 mod record;
 mod writer;
 
+use std::sync::Arc;
+
 use expr::{Coercion, Expr};
-use model::catalog::{Catalog, Definition, Table, TableColumn};
+use model::catalog::{Catalog, Definition, Table, TableColumn, View};
+use model::version::{self, FormatVersion};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
@@ -70,11 +73,27 @@ impl<'a> Binder<'a> {
     /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
     pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let mut binder = self.recording();
-        let rows = binder.query(query)?;
-        let (_, fields) = binder.materialize(rows)?;
-        let mut writer = Writer::new(&mut binder);
+        let (mut definition, fields) = binder.definition_of(query, names)?;
+        if !version::allows(FormatVersion::V3) {
+            definition.keyed_tables.clear();
+        }
+        Ok((definition, binder, fields))
+    }
+
+    /// Records a stored query afresh. Its names were looked up when the view was made, so this needs no rights.
+    pub fn define_again(&self, view: Arc<View>) -> Result<Definition> {
+        let query = self.stored_query(&view.query)?;
+        let mut binder = self.recording();
+        binder.views.push(view);
+        Ok(binder.definition_of(&query, &[])?.0)
+    }
+
+    fn definition_of(&mut self, query: &ast::Query, names: &[String]) -> Result<(Definition, Vec<Field>)> {
+        let rows = self.query(query)?;
+        let (_, fields) = self.materialize(rows)?;
+        let mut writer = Writer::new(self);
         writer.labelled_query(query, names)?;
-        Ok((writer.finish(), binder, fields))
+        Ok((writer.finish(), fields))
     }
 
     /// As in PostgreSQL, DEFAULT NULL is the same as no default unless the type has a length or a precision.

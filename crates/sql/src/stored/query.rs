@@ -229,8 +229,11 @@ impl Writer {
                 let source = source()?;
                 // A whole row has the names that the alias gives it.
                 let is_this = |row: &Source| columns_of(&row.fields) == columns_of(&source.fields);
-                let needs_names =
-                    alias.is_some_and(|it| !it.columns.is_empty()) && notes.whole_rows.values().any(is_this);
+                let renames = |alias: &ast::Alias| {
+                    let columns = relation.as_ref().map(Relation::own_columns).unwrap_or_default();
+                    alias.columns.iter().zip(columns.iter()).any(|(name, column)| *name != column.name)
+                };
+                let needs_names = alias.is_some_and(renames) && notes.whole_rows.values().any(is_this);
                 match relation.filter(|_| !needs_names && source.fields.iter().map(|it| &it.name).all_unique()) {
                     Some(relation) => {
                         self.rows_of(&relation, source, alias);

@@ -13,7 +13,7 @@ use model::catalog::{
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::create::check_same_lifetime;
-use super::own_columns::columns_with;
+use super::own_columns::{columns_with, kept_in_partition, require_own_columns};
 use super::{Edit, Parent, wrong_object};
 use crate::Assertion;
 use crate::binder::Binder;
@@ -83,7 +83,7 @@ impl Binder<'_> {
         let within = self.catalog.descendants(table.id);
         let named = NamedPartition {
             checks: incoming.own_checks(&self.checks_of(parent.id())),
-            own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
+            own: kept_in_partition(&incoming.columns(), &parent.root)?,
             ..parent.named(table.id, table.name.clone(), None)
         };
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
@@ -122,6 +122,10 @@ impl Binder<'_> {
         let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
         let mut outgoing = self.standing_alone(id, table.id, &table.name)?;
         if let Some(own) = OwnColumns::between(&incoming.columns(), &outgoing.columns) {
+            // An earlier build expects a table's columns in the order of their numbers.
+            if !own.order.is_empty() {
+                require_own_columns()?;
+            }
             edit.violations.extend(self.rows_with_nulls(id, &own.not_null)?);
             outgoing.columns = own.applied_to(&outgoing.columns);
         }
@@ -240,13 +244,7 @@ impl Binder<'_> {
         let reads_any = |view: &&Relation| view.query().is_some_and(|it| it.relations().any(|id| ids.contains(&id)));
         for old in self.catalog.relations().filter(reads_any).cloned().collect::<Vec<_>>() {
             let mut new = old.clone();
-            let query = match &mut new {
-                Relation::View(view) => &mut Arc::make_mut(view).query,
-                Relation::Table(table) => {
-                    &mut Arc::make_mut(table).materialized.as_mut().expect("it has a query").query
-                }
-                _ => continue,
-            };
+            let Some(query) = new.query_mut() else { continue };
             *query = renumbered(query);
             self.replace(old, new)?;
         }
@@ -306,7 +304,7 @@ impl Binder<'_> {
             let old = self.named_partition(id)?;
             let mut columns = columns_with(old.own.as_ref(), &from.columns);
             columns.iter_mut().for_each(|column| column.number = number(column.number));
-            let own = OwnColumns::between(&columns, &to.columns);
+            let own = kept_in_partition(&columns, to)?;
             let mut new = NamedPartition { table: to.id, own, ..NamedPartition::clone(&old) };
             new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(&number));
             // Whatever they are in is locked already.

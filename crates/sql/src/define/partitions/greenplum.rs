@@ -252,10 +252,11 @@ impl Binder<'_> {
             Some(label) => generated_name(parent, label),
             None => self.numbered_name(parent, &mut (parent.children().len() + 1)),
         };
-        let new = self.create_child(parent, id, name, first_label)?;
-        let bare = self.named_partition(new)?;
         let NamedPartition { mut checks, own, .. } = NamedPartition::clone(&*self.named_partition(id)?);
         checks.iter_mut().for_each(|check| check.id = self.fresh_object());
+        // Its id is drawn last, since an earlier build would not note the checks' ids as taken.
+        let new = self.create_child(parent, id, name, first_label)?;
+        let bare = self.named_partition(new)?;
         let twin = NamedPartition { checks, own, ..NamedPartition::clone(&bare) };
         self.replace(Relation::Partition(bare), Relation::Partition(Arc::new(twin)))?;
         edit.change.removed.push(id);

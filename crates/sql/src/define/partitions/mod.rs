@@ -278,6 +278,7 @@ impl Binder<'_> {
                 Alteration::AddConstraint(
                     check @ ConstraintDefinition { rule: ConstraintRule::Check { is_unvalidated: true, .. }, .. },
                 ) => {
+                    model::version::require(model::version::FormatVersion::V3, "adding a check to a partition")?;
                     let mut table = Table { checks: new.checks, ..Table::clone(&*self.partition_as_table(old.id)?) };
                     self.add_constraint(&mut table, check)?;
                     new.checks = table.checks;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{NamedPartition, OwnColumns, Relation, Table, TableColumn};
+use model::catalog::{NamedPartition, OwnColumns, Relation, Strategy, Table, TableColumn};
+use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result};
 
 use super::invalid_definition;
@@ -13,6 +14,25 @@ use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule, ast};
 /// A partition's columns, given its table's.
 pub(super) fn columns_with(own: Option<&OwnColumns>, of_table: &[TableColumn]) -> Vec<TableColumn> {
     own.map_or_else(|| of_table.to_vec(), |own| own.applied_to(of_table))
+}
+
+/// What a table that joins `root` keeps of its own columns. Below cluster version 3 a partition has nothing of its own.
+/// It then takes its table's defaults, as it always did, and any other difference is refused.
+pub(super) fn kept_in_partition(columns: &[TableColumn], root: &Table) -> Result<Option<OwnColumns>> {
+    let own = OwnColumns::between(columns, &root.columns);
+    let Some(own) = own.as_ref().filter(|_| !version::allows(FormatVersion::V3)) else { return Ok(own) };
+    // No NULL reaches a range, so NOT NULL on its key adds nothing to the bounds.
+    let is_range_key =
+        |number| root.partitioning.strategy == Some(Strategy::Range) && root.partitioning.key.contains(number);
+    let has_default = own.defaults.iter().any(|(_, default)| default.is_some());
+    if !own.order.is_empty() || has_default || !own.not_null.iter().all(is_range_key) {
+        require_own_columns()?;
+    }
+    Ok(None)
+}
+
+pub(super) fn require_own_columns() -> Result<()> {
+    version::require(FormatVersion::V3, "a partition with its own order of columns, default or NOT NULL")
 }
 
 fn named<'c>(columns: &'c [TableColumn], name: &str) -> Option<&'c TableColumn> {
@@ -61,6 +81,7 @@ impl Binder<'_> {
         actions: &[Alteration],
         only: bool,
     ) -> Result<()> {
+        let only = only && version::allows(FormatVersion::V3);
         let follow = |own: Option<&OwnColumns>| {
             let before = columns_with(own, &old.columns);
             let mut columns = columns_with(own, &new.columns);
@@ -119,6 +140,9 @@ impl Binder<'_> {
             OwnColumns::between(&columns, &partition.columns)
         };
         partition.own = with_default(partition);
+        if partition.own.is_some() {
+            require_own_columns()?;
+        }
         for id in self.catalog.descendants(partition.id).into_iter().filter(|id| *id != partition.id && !only) {
             self.set_own_columns(id, with_default(&*self.named_partition(id)?))?;
         }
