@@ -6,6 +6,7 @@ stored its values in other columns through that standby. While builds were mixed
 **Cause.** Fixes had added fields, variants, calls and functions to format version 2, which 220bd883 already speaks without them.
 
 **Fix.** Version 2 is frozen. Its golden bytes, its list of functions and its data folder were written by 220bd883 itself. All that came later is version 3, and has a fallback below it.
+A field that is only sent, and that the earlier build can safely ignore, is `skippable`, so that its fix need not wait for the raise.
 Reading the whole difference found four more changes that no mark would have caught:
 
 - The log kept a comment on an attached table's check, which 220bd883 forgets. It now does so only from version 3.

@@ -6,6 +6,6 @@
 
 **Fix.** The plan's `Window` has `tie_breakers`, which order peers and leave them peers.
 
-**Cost.** It is a new field of the plan (`Window`, 3, since version 3), set only for such frames. Below that it stays unset, and such peers come in any order.
+**Cost.** It is a new field of the plan (`Window`, 3, since version 3), set only for such frames. A segment of an earlier build skips it, and takes such peers in any order.
 
 **Test.** `bugs/wrong/frame-that-excludes-ties-ignores-the-order-of-its-subquery.sql`, and `scripts/written_order.sql`.

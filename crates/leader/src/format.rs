@@ -73,7 +73,7 @@ model::formats! {
     #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }
     #[since(V2)] call Resolve { 0 => link: LinkId, 1 => txn: TxnId }
     #[since(V2)] call Count { 0 => link: LinkId, 1 => sequence: SequenceRef, 2 => operation: CounterOperation, #[advisory(V3)] 20 => txn: Option<TxnId>, #[advisory(V3)] 21 => session: Option<TxnId>, #[advisory(V3)] 22 => patience: Option<Duration> }
-    #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table>, #[advisory(V3)] 2 => session: Option<TxnId>, #[advisory(V3)] 3 => patience: Option<Duration> }
-    #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[advisory(V3)] 2 => session: Option<TxnId>, #[advisory(V3)] 3 => patience: Option<Duration> }
+    #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => patience: Option<Duration> }
+    #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => patience: Option<Duration> }
     #[since(V2)] call ChangeLayout { 0 => link: LinkId, 1 => change: LayoutChange }
 }

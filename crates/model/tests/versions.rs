@@ -25,6 +25,13 @@ declare_format!(struct Scan {
 });
 declare_format!(enum Shape { 0 => Line { #[since(V2)] 0 => widths: Vec<u32> }, #[since(V2)] 1 => Ring });
 
+#[derive(Debug, PartialEq)]
+struct Sort {
+    is_stable: bool,
+}
+
+declare_format!(struct Sort { #[skippable(V3)] 0 => is_stable: bool });
+
 #[test]
 fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_risen() {
     let old = Scan { shape: Shape::Line { widths: Vec::new() }, is_lazy: false, estimate: 0 };
@@ -43,6 +50,10 @@ fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_ris
         assert_eq!(checked_size(scan).unwrap_err().state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
         assert!(to_bytes(scan).is_err());
     }
+    for sort in [Sort { is_stable: true }, Sort { is_stable: false }] {
+        assert_eq!(from_bytes::<Sort>(&to_bytes(&sort).unwrap()).unwrap(), sort);
+    }
+    assert_eq!(version::active(), FormatVersion::FIRST);
     let planned_before = to_bytes(&Rules::default()).unwrap();
 
     assert_eq!(from_bytes::<Scan>(&sent_by_a_peer).unwrap(), new[0]);

@@ -97,7 +97,7 @@ model::formats! {
         4 => options: CopyOptions,
         5 => origin: CopyOrigin,
         6 => rejects: Option<RejectPolicy>,
-        #[advisory(V3)] 7 => partitions: Option<Box<LoadedPartitions>>,
+        #[skippable(V3)] 7 => partitions: Option<Box<LoadedPartitions>>,
     }
 
     struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }
@@ -321,7 +321,7 @@ model::formats! {
         0 => partition_by: Vec<Expr>,
         1 => order_by: Vec<SortKey>,
         2 => calls: Vec<(Column, WindowCall)>,
-        #[since(V3)] 3 => tie_breakers: Vec<SortKey>,
+        #[skippable(V3)] 3 => tie_breakers: Vec<SortKey>,
     }
 
     struct WindowCall { 0 => function: WindowFunction, 1 => frame: Frame }

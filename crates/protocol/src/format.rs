@@ -79,7 +79,7 @@ model::formats! {
         8 => probes: Option<ProbePlan>,
         9 => version: FormatVersion,
         10 => defers_backfill: bool,
-        #[advisory(V3)] 11 => unlinked: Vec<CoordinatorId>,
+        #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
     }
 

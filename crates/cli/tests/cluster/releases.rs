@@ -115,7 +115,6 @@ async fn standbys_forward_their_clients_until_the_version_is_raised() {
 const WORK_OF_VERSION_2: &[&str] = &[
     "CREATE SCHEMA work; SET search_path = work",
     "SELECT stddev(id), var_pop(amount) FROM books.entries",
-    "SELECT array_agg(n) OVER (ORDER BY n % 2 RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM (TABLE freight.sorted ORDER BY n) s",
     "CREATE TABLE owner (id int PRIMARY KEY, name text CHECK (name <> '') NO INHERIT, ticket serial)",
     "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO owner VALUES (1, 'ann') ON CONFLICT DO NOTHING; COMMIT",
     "BEGIN; SAVEPOINT s; LOCK owner IN ROW SHARE MODE; LOCK owner IN SHARE UPDATE EXCLUSIVE MODE; ROLLBACK TO s",
@@ -147,6 +146,11 @@ async fn what_worked_at_version_2_needs_no_later_form() {
         for sql in WORK_OF_VERSION_2 {
             session.run(sql).await;
         }
+        let frame = "OVER (ORDER BY n % 2 GROUPS 1 PRECEDING EXCLUDE GROUP)";
+        let first = format!(
+            "SELECT max(f) FROM (SELECT first_value(n) {frame} f FROM (TABLE freight.sorted ORDER BY n DESC) s) w"
+        );
+        assert_eq!(session.value(&first).await, "998");
         // A coordinator of that build would have forgotten it, and would store the columns in the wrong order.
         let comments = session.value("SELECT count(*) FROM pg_description WHERE description = 'Paid'").await;
         assert_eq!(comments, u8::from(is_raised).to_string());

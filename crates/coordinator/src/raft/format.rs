@@ -72,7 +72,7 @@ model::formats! {
         0 => vote: Option<VoteRecord>,
         1 => last: Option<EntryId>,
         2 => has_lost_log: bool,
-        #[advisory(V3)] 3 => has_continuity: bool,
+        #[skippable(V3)] 3 => has_continuity: bool,
         #[advisory(V3)] 4 => sends_pieces: bool,
     }
 

@@ -25,6 +25,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::config::{ConfigDigest, Generations};
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, SqlError, SqlState};
 use tokio::time::Instant;
 
@@ -104,7 +105,8 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Co
     peers.network.handle(move |Inspect { from, config_digest, generations }| {
         let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
         let store = inspected.clone();
-        let has_continuity = continuity.update(None);
+        // At version 1 no host has vouched for the log.
+        let has_continuity = continuity.update(None) && version::allows(FormatVersion::V2);
         async move {
             if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.

@@ -31,6 +31,7 @@ use crate::version::{self, FormatVersion};
 /// ```
 ///
 /// Until the cluster version allows it, encoding refuses what is marked `since`, and leaves out what is `advisory`.
+/// What is `skippable` is sent at every version, and an earlier build skips it.
 /// A marked field that is [unset](Format::unset) is always allowed, and a reader finds a missing one unset.
 #[macro_export]
 macro_rules! formats {
@@ -239,6 +240,7 @@ macro_rules! since {
 #[macro_export]
 macro_rules! field {
     ($ty:ty) => { $crate::codec::Field<$ty, { $crate::since!().0 }, false> };
+    ($ty:ty, skippable $since:ident) => { $crate::codec::Field<$ty, 0, true> };
     ($ty:ty, since $since:ident) => { $crate::codec::Field<$ty, { $crate::since!($since).0 }, false> };
     ($ty:ty, advisory $since:ident) => { $crate::codec::Field<$ty, { $crate::since!($since).0 }, true> };
 }
@@ -268,10 +270,11 @@ macro_rules! add_samples {
 
 /// Lets `minicbor`'s derived code reach a field through [`Format`], which types of other crates implement too.
 /// It also holds back a field that was added in version `SINCE`, until the cluster version allows it.
+/// A skippable field counts as an advisory one of version 0, which every cluster allows.
 pub struct Field<T, const SINCE: u16, const IS_ADVISORY: bool>(pub T);
 
 impl<T, const SINCE: u16, const IS_ADVISORY: bool> Field<T, SINCE, IS_ADVISORY> {
-    const IS_ADDED: bool = SINCE > FormatVersion::FIRST.0;
+    const IS_ADDED: bool = SINCE != FormatVersion::FIRST.0;
 }
 
 impl<C, T: Format, const SINCE: u16, const IS_ADVISORY: bool> Encode<C> for Field<&T, SINCE, IS_ADVISORY> {

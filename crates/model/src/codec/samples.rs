@@ -122,7 +122,9 @@ fn numbered_names(declaration: &str, version: FormatVersion) -> Vec<String> {
     let is_separator = |character: char| !character.is_alphanumeric() && !"_=".contains(character);
     let words: Vec<&str> = declaration.split(is_separator).filter(|word| !word.is_empty()).collect();
     let is_added_later = |before: &[&str]| match before {
-        [.., "since" | "advisory", since] => since[1..].parse().is_ok_and(|since| FormatVersion(since) > version),
+        [.., "since" | "advisory" | "skippable", since] => {
+            since[1..].parse().is_ok_and(|since| FormatVersion(since) > version)
+        }
         _ => false,
     };
     let fields = words.windows(3).enumerate().filter(|(at, field)| field[1] == "=" && !is_added_later(&words[..*at]));

@@ -7,7 +7,6 @@
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use model::Type;
-use model::version::{self, FormatVersion};
 use plan::logical::Logical;
 use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
@@ -56,9 +55,7 @@ impl Pass<'_> {
             if !tells_peers_apart(&call) {
                 by_peers.push((result, call));
             } else if call.looks_at_peers() && excludes_peers {
-                if version::allows(FormatVersion::V3) {
-                    tie_breakers = vec![ascending(number.into())];
-                }
+                tie_breakers = vec![ascending(number.into())];
                 by_peers.push((result, call));
             } else if !call.looks_at_peers() {
                 by_rows.push((result, call));
