@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""mixed_builds.py OLD NEW [--scripts [PATTERN]]
+"""mixed_builds.py OLD NEW [--scripts [PATTERN] | --stopped]
 
 Rolls a busy cluster from the program OLD onto NEW host by host, back, and forward again, and then raises its version. Each kind of
 work that OLD can do runs all the while through every coordinator. Exits with 10 after a wrong answer, a lost or doubled row, an error
 that is not retryable, or if the coordinators' catalogs differ. It needs both programs, so the tests do not run it.
 
 With --scripts it runs the tests' SQL scripts instead, on a cluster that is half upgraded. A statement to which both programs give
-one answer must have it there too.
+one answer must have it there too. With --stopped, OLD logs a commit that is too large for it to replicate, and NEW must open that folder.
 """
 
 import argparse
@@ -270,9 +270,40 @@ def by_scripts(old, new, pattern):
     return faults
 
 
+def after_too_large_a_commit(old, new):
+    days = 32_000
+    rig.BINARY = old
+    with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
+        db = cluster.connect(on=leader(cluster))
+        db.execute(f"CREATE TABLE sale (id int, day int) DISTRIBUTED BY (id) PARTITION BY RANGE (day) (START (0) END ({days}) EVERY (1))")
+        db.execute("BEGIN")
+        for day in range(days, days + 240):
+            db.execute(f"CREATE TABLE sale_{day} PARTITION OF sale FOR VALUES FROM ({day}) TO ({day + 1}); INSERT INTO sale VALUES (1, {day})")
+        commit = threading.Thread(target=rig.attempt, args=(db, "COMMIT"), daemon=True)
+        commit.start()
+        commit.join(30)
+        if not commit.is_alive():
+            rig.undecided("the commit ended")
+        cluster.signal(cluster.processes())
+        time.sleep(1)
+        rig.BINARY = new
+        try:
+            cluster.up()
+        except RuntimeError as error:
+            return [str(error)]
+        rows = rig.attempt(cluster.connect(), "WITH added AS (INSERT INTO sale VALUES (0, 0)) SELECT count(*) FROM sale")
+        return [] if rows in ([(0,)], [(240,)]) else [f"the table has {rows}"]
+
+
 parser = argparse.ArgumentParser(usage=__doc__)
 parser.add_argument("programs", nargs=2, type=lambda name: str(Path(name).resolve()))
 parser.add_argument("--scripts", nargs="?", const="*")
+parser.add_argument("--stopped", action="store_true")
 options = parser.parse_args()
-found = by_scripts(*options.programs, options.scripts) if options.scripts else under_load(*options.programs)
+if options.scripts:
+    found = by_scripts(*options.programs, options.scripts)
+elif options.stopped:
+    found = after_too_large_a_commit(*options.programs)
+else:
+    found = under_load(*options.programs)
 rig.verdict(found, "\n".join(found) or "nothing went wrong")

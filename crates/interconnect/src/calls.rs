@@ -78,7 +78,9 @@ impl Network {
 
     /// The same on another lane, for a call that is more urgent than most of its kind.
     pub async fn call_on<C: Call>(self: &Arc<Self>, lane: Lane, to: &str, call: &C) -> Result<C::Reply, CallError> {
-        model::version::require(C::SINCE, C::NAME).map_err(CallError::Refused)?;
+        if !C::IS_NEGOTIATED {
+            model::version::require(C::SINCE, C::NAME).map_err(CallError::Refused)?;
+        }
         let connection = self.connect(to, lane).await;
         let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
         connection.call(to, call).await

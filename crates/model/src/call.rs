@@ -30,6 +30,8 @@ pub trait Call: Message + Send + 'static {
     const LANE: Lane;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
+    /// Whether it is made only of a peer that has said that it answers it, and so need not wait for the cluster version.
+    const IS_NEGOTIATED: bool = false;
 }
 
 impl Samples {

@@ -73,7 +73,7 @@ model::formats! {
         1 => last: Option<EntryId>,
         2 => has_lost_log: bool,
         #[skippable(V3)] 3 => has_continuity: bool,
-        #[advisory(V3)] 4 => sends_pieces: bool,
+        #[skippable(V3)] 4 => sends_pieces: bool,
     }
 
     call CopyImage {}

@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use model::call::{Call, Lane};
 use model::config::COORDINATORS;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError};
 use parking_lot::Mutex;
 
@@ -23,7 +22,7 @@ use super::store::{Image, Store};
 const PIECE_BYTES: usize = 4 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Asks for the whole image in one message, which is all that cluster versions 1 and 2 allow.
+/// Asks for the whole image in one message, which is all that an earlier build answers.
 pub(super) struct CopyImage;
 
 impl Call for CopyImage {
@@ -48,6 +47,8 @@ impl Call for CopyPiece {
     type Reply = Piece;
     const NAME: &'static str = "raft.copy_piece";
     const LANE: Lane = Lane::Files;
+    /// A cluster that an earlier build has left with too large a log must start before its version can be raised.
+    const IS_NEGOTIATED: bool = true;
 }
 
 /// The number and the bytes of the transfer that each peer has under way.
@@ -94,8 +95,6 @@ pub async fn copy_image(peers: &Peers, peer: CoordinatorId, sends_pieces: bool) 
     if !sends_pieces {
         return Ok(peers.call(peer, &CopyImage, CALL_TIMEOUT).await?.into());
     }
-    // An empty disk does not show the cluster version, but the peer could not have said so below this one.
-    version::activate(FormatVersion::V3)?;
     let transfer = rand::random();
     let mut encoded = Vec::new();
     loop {

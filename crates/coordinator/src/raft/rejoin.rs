@@ -67,7 +67,7 @@ pub(super) struct Memory {
     /// Whether it has no log, though its folder shows that it once had one.
     pub(super) has_lost_log: bool,
     pub(super) has_continuity: bool,
-    /// Whether its build and the cluster version allow its image to be copied in pieces.
+    /// Whether its build can send its image in pieces.
     pub(super) sends_pieces: bool,
 }
 
