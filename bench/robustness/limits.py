@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """LEDGERLINE=PROGRAM limits.py [CASE...]
 
-Drives each thing that grows until it is refused with 54000. There it replaces a disk while the old snapshot is still held, kills
-and restarts every process, and replaces the other disks, so that in the end every row comes from a rebuilt copy. Exits with 10
-if a row differs, a process passes its cap or dies by itself, the cluster does not heal, or dropping tables makes no room.
+Drives each thing that grows until it is refused with 54000. There, while the old snapshot is still held, it restarts a host and
+then replaces its disk. It kills and restarts every process, and replaces the other disks, so that every row comes from a rebuilt copy.
+Exits with 10 if a row differs, a process passes its cap or dies by itself, the cluster does not heal, or dropping tables makes no room.
 """
 
 import itertools
@@ -152,6 +152,12 @@ def run(case):
         report = cluster.connect(on=others[0])
         with step(cluster, "filling"):
             wanted = case(db, lambda: report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE probe"))
+            check(cluster, wanted)
+        # A copy that has missed a commit holds two manifests for a moment, its own and the one that it fetches.
+        cluster.signal(cluster.processes(host=mirror))
+        with cluster.connect(on=others[0]) as db:
+            assert any(rig.attempt(db, "DELETE FROM probe") in ("DELETE 1", "54000") or time.sleep(1) for _ in range(60))
+        with step(cluster, f"the return of {mirror}"):
             check(cluster, wanted)
         replace_disk(cluster, mirror)
         with step(cluster, f"a new disk on {mirror}"):

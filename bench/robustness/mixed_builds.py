@@ -262,7 +262,7 @@ def by_scripts(old, new, pattern):
         for script, *outcomes in zip(scripts, of_old, of_new, run(*programs)):
             for sql, was, will_be, mixed in zip(statements(script), *outcomes):
                 # Version 2 cannot keep a partition's own order of columns. The rest of the script then differs too.
-                if mixed == "55000" and "ATTACH PARTITION" in sql and through == "new":
+                if was == will_be and mixed == "55000" and "ATTACH PARTITION" in sql:
                     print(f"{script.name} waits for the raise at: {sql}")
                     break
                 if was == will_be != mixed:
