@@ -61,7 +61,7 @@ def columns(db, _):
     more = ", ".join(f"c{n} bigint DEFAULT {n}" for n in range(1597))
     db.execute(f"CREATE TABLE t0 (k int, day int, n int, {more}) {DAILY}")
     assert not accepts(db, "ALTER TABLE t0 ADD one_more int")
-    days = next(days for days in itertools.count(DAYS, -365) if accepts(db, daily_rows("t0", 1, days)))
+    days = next(days for days in itertools.count(1800, -365) if accepts(db, daily_rows("t0", 1, days)))
     tables = fill(db, lambda n: f"CREATE TABLE t{n + 1} (k int, day int, n int, {more})")
     print(f"  {tables} tables of 1,600 columns, and {days} files in one commit")
     return {"SELECT count(*), sum(c1596) FROM t0": (days, 1596 * days), totals(f"t{tables}"): (0, 0)}
@@ -137,9 +137,17 @@ def check(cluster, wanted):
             assert found == row, f"{query} gave {found}, not {row}"
 
 
+def kill(cluster, **having):
+    processes = cluster.processes(**having)
+    cluster.signal(processes)
+    while any(rig.peak_mib(process) for process in processes):
+        time.sleep(0.1)
+    # A process closes its sockets after it has freed its memory.
+    time.sleep(3)
+
+
 def replace_disk(cluster, host):
-    cluster.signal(cluster.processes(host=host))
-    time.sleep(1)
+    kill(cluster, host=host)
     shutil.rmtree(cluster.dir / host)
 
 
@@ -154,7 +162,7 @@ def run(case):
             wanted = case(db, lambda: report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE probe"))
             check(cluster, wanted)
         # A copy that has missed a commit holds two manifests for a moment, its own and the one that it fetches.
-        cluster.signal(cluster.processes(host=mirror))
+        kill(cluster, host=mirror)
         with cluster.connect(on=others[0]) as db:
             assert any(rig.attempt(db, "DELETE FROM probe") in ("DELETE 1", "54000") or time.sleep(1) for _ in range(60))
         with step(cluster, f"the return of {mirror}"):
@@ -162,8 +170,7 @@ def run(case):
         replace_disk(cluster, mirror)
         with step(cluster, f"a new disk on {mirror}"):
             check(cluster, wanted)
-        cluster.signal(cluster.processes())
-        time.sleep(1)
+        kill(cluster)
         with step(cluster, "a restart of everything"):
             check(cluster, wanted)
         for host in others:

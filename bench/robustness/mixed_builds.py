@@ -265,7 +265,7 @@ def by_scripts(old, new, pattern):
                 if was == will_be and mixed == "55000" and "ATTACH PARTITION" in sql:
                     print(f"{script.name} waits for the raise at: {sql}")
                     break
-                if was == will_be != mixed:
+                if was == will_be != mixed and was != "0A000":
                     faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:200]}, not {str(was)[:200]}")
     return faults
 

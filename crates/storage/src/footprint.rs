@@ -4,7 +4,7 @@
 //! file until the horizon passes them. It is recounted each second, and in between only grows. A statement that would
 //! add to it beyond the limit is refused, and all else goes on: queries, compaction, DROP and TRUNCATE.
 //!
-//! Invariant: the limit leaves room for two manifests, which a copy has while it takes another's.
+//! Invariant: the limit leaves room for a copy to take another's manifest, which shares with its own all that they both have.
 
 use model::{Result, SqlError, SqlState};
 

@@ -64,6 +64,24 @@ impl Entry {
         Deleted { settled: self.settled.as_ref().map(|settled| settled.rows.clone()), recent }
     }
 
+    /// Uses the record and the bitmaps of `twin`, the same file's entry in another manifest, wherever they are equal.
+    /// May read the disk.
+    fn share_with(&mut self, twin: &Entry) {
+        if (self.file.length, self.file.checksum) == (twin.file.length, twin.file.checksum)
+            && self.file.inline == twin.file.inline
+        {
+            self.file = twin.file.clone();
+        }
+        for (commit, rows) in &mut self.deletes {
+            if let Some((_, twins)) = twin.deletes_through(*commit).last()
+                && !Arc::ptr_eq(rows, twins)
+                && matches!((rows.load(), twins.load()), (Ok(own), Ok(other)) if own == other)
+            {
+                *rows = twins.clone();
+            }
+        }
+    }
+
     pub fn settled_through(&self) -> Option<CommitNumber> {
         self.settled.as_ref().map(|settled| settled.through)
     }
@@ -140,6 +158,15 @@ impl Manifest {
         let last_delete = entry.deletes.last().map(|(commit, _)| *commit).or(entry.settled_through());
         table.last_change = table.last_change.max(entry.removed.or(last_delete).unwrap_or(entry.added));
         table.push(entry);
+    }
+
+    /// Frees its own copy of whatever another manifest has too.
+    pub fn share_with(&mut self, other: impl Fn(StorageId, FileId) -> Option<Entry>) {
+        for (storage, table) in &mut self.tables {
+            for entry in &mut table.entries {
+                other(*storage, entry.file.id).inspect(|twin| entry.share_with(twin));
+            }
+        }
     }
 
     /// Puts merged deletes in place of their parts, unless the file has gone or has been settled further meanwhile.

@@ -52,8 +52,12 @@ pub(crate) enum Found {
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
     pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
-        let note_read = |bytes| for_store.note_manifest_read(bytes);
-        Ok(match Self::read(path, for_store.identity(), for_store.pages(), &note_read)? {
+        let after_piece = |manifest: &mut Manifest, bytes| {
+            // The store keeps its own manifest meanwhile, and two whole ones need not fit.
+            manifest.share_with(|storage, file| for_store.entry(storage, file));
+            for_store.note_manifest_read(bytes);
+        };
+        Ok(match Self::read(path, for_store.identity(), for_store.pages(), &after_piece)? {
             Found::Nothing => None,
             Found::Sound(recovered, _) => Some(recovered),
             Found::Damaged { prefix, .. } => prefix,
@@ -65,11 +69,12 @@ impl Recovered {
     }
 
     /// Fails if the log cannot be read, or is intact but not what this build and this copy would have written.
+    /// `after_piece` is given the manifest so far, and how many more bytes have been read.
     pub(crate) fn read(
         path: &Path,
         identity: Identity,
         pages: &Arc<PageFile>,
-        note_read: &dyn Fn(u64),
+        after_piece: &dyn Fn(&mut Manifest, u64),
     ) -> Result<Found> {
         let failed = |error| unreadable(path, error);
         let Some(mut reader) = open(path)? else { return Ok(Found::Nothing) };
@@ -110,11 +115,12 @@ impl Recovered {
                 Record::Remark(_) => {}
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
+                after_piece(&mut recovered.manifest, reader.end.offset - settled_at);
                 recovered.settle(last_horizon, pages)?;
-                note_read(reader.end.offset - settled_at);
                 settled_at = reader.end.offset;
             }
         }
+        after_piece(&mut recovered.manifest, reader.end.offset - settled_at);
         recovered.settle(last_horizon, pages)?;
         let sound_bytes = reader.end.offset;
         // A checkpoint is flushed before it gets its name, so no crash can tear one.

@@ -109,7 +109,7 @@ impl Store {
     ) -> Result<(Arc<Store>, LogTask)> {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
-        let found = Recovered::read(&log_path, identity, &pages, &|_| {})?;
+        let found = Recovered::read(&log_path, identity, &pages, &|_, _| {})?;
         let files = Files::open(folder, Disk::new(settings.medium), other_copy)?;
         let (logged, extent) = match found {
             Found::Sound(logged, extent) => (logged, Some(extent)),

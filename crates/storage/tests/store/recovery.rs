@@ -1,6 +1,7 @@
 //! Restarts, damage, and catching up from another copy.
 
 use std::fs;
+use std::sync::Arc;
 
 use ledgerline_storage::{Census, Condition, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
@@ -131,6 +132,24 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     old.autocommit(|it| compact(it, 50_000));
     old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
     assert_eq!(old.store.applied(), CommitNumber(4), "a manifest never goes back");
+}
+
+#[test]
+fn a_fetched_manifest_takes_no_memory_for_the_files_and_deletes_that_the_copy_has() {
+    let current = Folder::new();
+    current.autocommit(|it| insert(it, &[1, 2, 3]));
+    let common = current.autocommit(|it| delete(it, |row| row == 1));
+    let current = current.restart_after(|_| {});
+    let old = Folder::new().restart_after(|dir| _ = fs::copy(current.dir.path().join("log"), dir.join("log")).unwrap());
+    current.autocommit(|it| delete(it, |row| row == 2));
+    let current = current.restart_after(|_| {});
+
+    let before = old.files_at(common).unwrap();
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
+    let after = old.files_at(common).unwrap();
+    assert!(Arc::ptr_eq(&before[0].summary, &after[0].summary));
+    assert!(Arc::ptr_eq(&before[0].deleted.recent[0], &after[0].deleted.recent[0]));
+    assert_eq!(old.rows(), [3]);
 }
 
 #[tokio::test]
