@@ -66,6 +66,7 @@ impl Coordinator {
         version::serve(&peers.network, &coordinator);
         vouching::serve(&peers.network, &coordinator);
         handover::serve(&peers);
+        coordinator.handovers.final_locks.serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
         let this = coordinator.clone();

@@ -105,6 +105,42 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![query("CLOSE c; DECLARE c CURSOR FOR SELECT 'x' AS b, 2 AS c")],
         vec![bind("", "next", 0, &[]), describe('P', ""), execute("", 0), SYNC],
         vec![query("COMMIT")],
+        // Portals and cursors are one thing.
+        vec![query("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t ORDER BY n")],
+        vec![describe('P', "c"), execute("c", 2), SYNC],
+        vec![query("FETCH c")],
+        vec![execute("c", 0), execute("c", 1), ('C', b"Pc\0".to_vec()), SYNC],
+        vec![parse("all", "SELECT n FROM t ORDER BY n", &[]), bind("c", "all", 1, &[]), execute("c", 1), SYNC],
+        vec![query("MOVE c; FETCH c")],
+        vec![execute("c", 1), SYNC],
+        vec![bind("", "next", 0, &[]), describe('P', ""), execute("", 0), execute("c", 0), SYNC],
+        vec![query("CLOSE c")],
+        vec![bind("c", "all", 0, &[]), bind("", "next", 0, &[]), describe('P', ""), execute("", 0), SYNC],
+        vec![bind("d", "all", 0, &[]), bind("e", "all", 0, &[]), SYNC],
+        vec![query("CLOSE e; DECLARE e CURSOR FOR SELECT 1; SAVEPOINT a; FETCH d")],
+        vec![query("DECLARE d CURSOR FOR SELECT 1")],
+        vec![execute("e", 1), SYNC],
+        vec![query("ROLLBACK TO a; FETCH d")],
+        vec![bind("e", "all", 0, &[]), SYNC],
+        vec![query("ROLLBACK TO a; CLOSE ALL")],
+        vec![execute("d", 1), SYNC],
+        vec![query("ROLLBACK")],
+        vec![query("BEGIN")],
+        vec![bind("p", "all", 0, &[]), SYNC],
+        vec![query("ROLLBACK; BEGIN; FETCH p")],
+        vec![query("ROLLBACK")],
+        // A failed transaction refuses to run a portal, and keeps it. One that has itself failed cannot go on.
+        vec![query("BEGIN")],
+        vec![bind("new", "all", 0, &[]), bind("begun", "all", 0, &[]), execute("begun", 1), SYNC],
+        vec![parse("", "SELECT 1 / (n - n) FROM t", &[]), bind("failing", "", 0, &[]), SYNC],
+        vec![query("SAVEPOINT a")],
+        vec![execute("failing", 0), SYNC],
+        vec![execute("new", 0), SYNC],
+        vec![execute("begun", 0), SYNC],
+        vec![query("ROLLBACK TO a")],
+        vec![execute("new", 0), execute("begun", 0), SYNC],
+        vec![execute("failing", 0), SYNC],
+        vec![query("ROLLBACK")],
         // COPY's rows may be cut anywhere, and it is all or nothing.
         vec![query("COPY t FROM STDIN WITH (FORMAT csv)")],
         vec![data("6,\"a,\n"), data("b\"\n7"), data(",\n"), COPY_DONE],
@@ -135,6 +171,20 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         assert!(problem.is_none(), "after {sent:#?}\n{}", problem.unwrap_or_default());
     }
     cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_client_of_the_printed_jdbc_url_hears_heartbeats_while_its_statement_waits() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let url = cluster.config().jdbc_url();
+    let mut client = Wire::connect(cluster.port(), &url.split_once("&options=").unwrap().1.replace("%3D", "=")).await;
+    let holder = cluster.connect().await;
+    holder.run("SELECT pg_advisory_lock(1)").await;
+    client.send('Q', b"SELECT pg_advisory_lock(1)\0").await;
+    let heard = tokio::time::timeout(Duration::from_secs(40), client.receive()).await;
+    assert_eq!(heard, Ok(Some(('S', b"server_encoding\0UTF8\0".to_vec()))));
+    drop(holder);
+    assert!(client.until_ready().await.contains(&Reply::Complete("SELECT 1".to_owned())));
 }
 
 #[tokio::test]
