@@ -19,8 +19,7 @@ pub(super) fn columns_with(own: Option<&OwnColumns>, of_table: &[TableColumn]) -
 /// What a table that joins `root` keeps of its own columns. Below cluster version 3 a partition has nothing of its own.
 /// It then takes its table's defaults, as it always did, and any other difference is refused.
 pub(super) fn kept_in_partition(columns: &[TableColumn], root: &Table) -> Result<Option<OwnColumns>> {
-    let own = OwnColumns::between(columns, &root.columns);
-    let Some(own) = own.as_ref().filter(|_| !version::allows(FormatVersion::V3)) else { return Ok(own) };
+    let Some(own) = OwnColumns::between(columns, &root.columns) else { return Ok(None) };
     // No NULL reaches a range, so NOT NULL on its key adds nothing to the bounds.
     let is_range_key =
         |number| root.partitioning.strategy == Some(Strategy::Range) && root.partitioning.key.contains(number);
@@ -28,7 +27,8 @@ pub(super) fn kept_in_partition(columns: &[TableColumn], root: &Table) -> Result
     if !own.order.is_empty() || has_default || !own.not_null.iter().all(is_range_key) {
         require_own_columns()?;
     }
-    Ok(None)
+    // This is asked last, since the version may rise at any moment.
+    Ok(version::allows(FormatVersion::V3).then_some(own))
 }
 
 pub(super) fn require_own_columns() -> Result<()> {
