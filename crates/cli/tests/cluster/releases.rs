@@ -180,6 +180,26 @@ async fn what_worked_at_version_2_needs_no_later_form() {
     cluster.assert_nothing_panicked();
 }
 
+/// A coordinator of that build applies the same log, and must give the same verdicts and hold the same comments.
+#[tokio::test]
+async fn at_version_2_comments_on_checks_follow_the_log_as_in_220bd883() {
+    let cluster = start("220bd883").await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    let other = cluster.connect().await;
+    let attach = "ALTER TABLE charge ATTACH PARTITION march FOR VALUES FROM (0) TO (9)";
+    let comment = "COMMENT ON CONSTRAINT paid ON march IS 'Paid'";
+    session.run("CREATE TABLE charge (day int) DISTRIBUTED BY (day) PARTITION BY RANGE (day)").await;
+    session.run("CREATE TABLE march (day int CONSTRAINT paid CHECK (day > 0)) DISTRIBUTED BY (day)").await;
+
+    session.run(&format!("{attach}; ALTER TABLE charge DETACH PARTITION march; {comment}")).await;
+    assert_eq!(session.value("SELECT count(*) FROM pg_description WHERE description = 'Paid'").await, "1");
+
+    session.run(&format!("BEGIN; {comment}")).await;
+    other.run(attach).await;
+    assert!(session.error("COMMIT").await.starts_with("40001"));
+}
+
 #[tokio::test]
 async fn views_that_220bd883_stored_keep_their_fields_and_keys() {
     let cluster = start("220bd883").await;

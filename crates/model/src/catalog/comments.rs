@@ -48,14 +48,26 @@ impl Catalog {
         }
     }
 
-    /// A build of format version 2 forgets these when a table is attached, and all builds must apply a log alike.
-    pub fn forget_comments_on_checks_of_partitions(&mut self, applied: &[CatalogChange]) {
-        for change in applied {
-            let CatalogChange::Replace { new: Relation::Partition(partition), .. } = change else { continue };
-            for check in &partition.checks {
-                self.comments.remove(&Subject::Object(partition.id, Part::Constraint(check.id)));
+    /// Applies a commit as a build of format version 2 does, since all builds must apply a log alike.
+    /// Such a build knows of no comment on a partition's check.
+    pub fn with_in_version_2(&self, changes: &[CatalogChange]) -> Result<Catalog> {
+        self.with_each(changes, |catalog, change| {
+            catalog.apply(change)?;
+            match change {
+                CatalogChange::Comment(Subject::Object(id, Part::Constraint(_)), _)
+                    if catalog.partition(*id).is_some() =>
+                {
+                    return Err(changed_meanwhile());
+                }
+                CatalogChange::Replace { new: Relation::Partition(partition), .. } => {
+                    for check in &partition.checks {
+                        catalog.comments.remove(&Subject::Object(partition.id, Part::Constraint(check.id)));
+                    }
+                }
+                _ => {}
             }
-        }
+            Ok(())
+        })
     }
 
     fn has_subject(&self, subject: Subject) -> bool {

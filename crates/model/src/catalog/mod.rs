@@ -493,9 +493,17 @@ impl Catalog {
 
     /// The catalog after all of these changes, or why one of them cannot apply.
     pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
+        self.with_each(changes, Catalog::apply)
+    }
+
+    fn with_each(
+        &self,
+        changes: &[CatalogChange],
+        apply: impl Fn(&mut Catalog, &CatalogChange) -> Result<()>,
+    ) -> Result<Catalog> {
         let mut next = self.clone();
         for change in changes {
-            next.apply(change)?;
+            apply(&mut next, change)?;
             next.newest.note(change);
         }
         let repartitioned = changes.iter().filter_map(|change| match change {

@@ -373,10 +373,10 @@ impl ClusterState {
         if !record.storages.iter().all(|storage| known.contains(storage)) {
             return Err(changed_meanwhile());
         }
-        let mut catalog = self.catalog.with(&record.catalog)?;
-        if self.version < FormatVersion::V3 {
-            catalog.forget_comments_on_checks_of_partitions(&record.catalog);
-        }
+        let catalog = match self.version < FormatVersion::V3 {
+            true => self.catalog.with_in_version_2(&record.catalog)?,
+            false => self.catalog.with(&record.catalog)?,
+        };
         let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
         Ok((catalog, dropped.into_iter().collect()))
     }
