@@ -1,7 +1,11 @@
-# A CASE on a volatile function does not guard its subquery
+# A CASE on a volatile function did not guard its subquery
 
-**How it shows:** 21000 from a subquery in a branch that no row takes, when the branch's condition calls a VOLATILE PL/pgSQL function. Earlier builds do the same.
+**How it showed:** 21000 from a subquery in a branch that no row takes, when the branch's condition called a volatile function. COALESCE, AND and OR did the same.
 
 **Cause:** A guard repeats the condition, and a volatile one may not be repeated.
 
-**Open.** The condition would have to be computed into a column first, as it is for a subquery that has an effect.
+**Fix:** The binder computes such a condition into a column first, as it did for a subquery that has an effect. In an outer join's condition the subquery comes after that column.
+
+**Test:** The reproduction, and `volatile_conditions.sql`.
+
+**Cost:** The subquery is then exact if it can fail.

@@ -1,7 +1,12 @@
-# The defaults of several rows are drawn after their functions
+# The defaults of several rows were drawn after their functions
 
-**How it shows:** The PL/pgSQL calls in several rows of VALUES all see the same `currval`.
+**How it showed:** The PL/pgSQL calls in several rows of VALUES all saw the same `currval`.
 
-**Cause:** The defaults are computed above the VALUES, when the statement runs.
+**Cause:** The defaults were computed above the VALUES, when the statement ran. And a VALUES was computed one column after another.
 
-**Open.** Only a single row has its defaults drawn in turn with its calls.
+**Fix:** If a call in the rows may use a sequence, each row is bound with its own draws after it, and those are made in turn with the interpreted calls.
+The executor makes the volatile calls of a VALUES row by row.
+
+**Test:** The reproduction, and `calls_in_turn.sql`.
+
+**Cost:** The statement is bound once more for each default that precedes such a call. Rows whose functions only compute are not affected.

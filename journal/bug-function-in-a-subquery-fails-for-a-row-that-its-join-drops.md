@@ -1,7 +1,11 @@
-# A function in a subquery fails for a row that its join drops
+# A function in a subquery failed for a row that its join drops
 
-**How it shows:** 22012 or the like, from a PL/pgSQL function that is VOLATILE by default, in a derived table inside a subquery, when a filter reads its result. It used to be answered.
+**How it showed:** 22012 or the like, from a PL/pgSQL function that is VOLATILE by default, in a derived table inside a subquery, when a filter read its result.
 
-**Cause:** There a function that only computes counts as not volatile, so the filter sinks to the scan, as it would for a plain division. For the same reason it is not called if nothing reads its result.
+**Cause:** There a function that only computes counts as not volatile, so the filter took a copy of the call down to the scan.
 
-**Open.** Believing its VOLATILE made correlated subqueries quadratic. A function with RAISE or ASSERT is believed, unless it helps to choose a replicated table's rows.
+**Fix:** The call remembers its declaration. It may still be shared among outer rows, but neither pushdown nor the search for a join order takes it out of its select list (`stays_in_its_list`).
+
+**Test:** The reproduction, and `volatile_conditions.sql`.
+
+**Cost:** Such a filter is tested after the join, as in PostgreSQL. No format changes, since the mark is never sent.

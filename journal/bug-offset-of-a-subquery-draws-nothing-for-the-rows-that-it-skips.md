@@ -1,9 +1,11 @@
-# An OFFSET of a subquery draws nothing for the rows that it skips (open)
+# An OFFSET of a subquery drew nothing for the rows that it skips
 
-**Shows.** Under `OFFSET (subquery)`, `nextval` is not called for the skipped rows, so a page is numbered from 1. PostgreSQL numbers this one from 6.
+**How it showed:** Under `OFFSET (subquery)` a page was numbered from 1. So it was with a constant OFFSET beside `LIMIT (subquery)` or WITH TIES.
 
-**Likely cause.** `deliver` (crates/sql/src/query/ordering.rs) makes the calls after the whole limit, since it cannot add such an offset to the count.
+**Cause:** Such a limit is a filter on row numbers, and the calls came after all of it.
 
-**History.** It came with the fixes that count calls: the build before them agreed with PostgreSQL here, but dropped or shared calls in commoner queries. No fix has been tried.
+**Fix:** The filter keeps the skipped rows, with a column that marks them. They are dropped after the calls (`Skipped` in `sql/src/query/ordering.rs`).
 
-**Test.** `wrong/offset-of-a-subquery-draws-nothing-for-the-rows-that-it-skips.sql`, an expected failure.
+**Test:** The reproduction, and `calls_in_turn.sql`.
+
+**Cost:** None.

@@ -1,10 +1,12 @@
-# An operand that PostgreSQL repeats is drawn once (open)
+# An operand that PostgreSQL repeats was drawn once
 
-**Shows.** PostgreSQL computes the left side of BETWEEN twice, and that of IN once for each item that has a column. Here a subquery left of BETWEEN,
-and `nextval` left of such an IN, draw once, so the answers differ.
+**How it showed:** A volatile subquery left of BETWEEN, and `nextval` left of an IN whose items have columns, drew once.
 
-**Likely cause.** Both comparisons of BETWEEN share one bound subquery, and IN is bound as one list.
+**Cause:** Both comparisons of BETWEEN shared one bound subquery, and IN computed its value into one column.
 
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
+**Fix:** `repetition_of` (`sql/src/effects.rs`) copies the volatile subqueries and operands that an expression waits for. Each copy is guarded by the comparisons before it.
+IN lists its items as PostgreSQL does. A grouping key is not copied.
 
-**Test.** `wrong/operand-that-postgresql-repeats-is-drawn-once.sql`, an expected failure.
+**Test:** The reproduction, and `calls_in_turn.sql`.
+
+**Cost:** Each copy of a subquery is one more join.

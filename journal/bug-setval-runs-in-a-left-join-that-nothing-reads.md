@@ -1,9 +1,13 @@
-# `setval` runs in a left join that nothing reads (open)
+# `setval` ran in a left join that nothing reads
 
-**Shows.** `setval` in a grouping that is left-joined on its key, and never read, moves its sequence. PostgreSQL drops the join, and the call with it.
+**How it showed:** `setval` in a grouping that is left-joined on its key, and never read, moved its sequence. PostgreSQL drops the join.
 
-**Likely cause.** Such a join is dropped if it only draws values, but kept if it has any other effect.
+**Cause:** Such a join was dropped only if it did no more than draw values, and only if nothing but projections lay above the grouping.
 
-**History.** It came with the fixes that count calls: the build before them agreed with PostgreSQL here, but dropped or shared calls in commoner queries. No fix has been tried.
+**Fix:** It is dropped whatever it calls, also with HAVING, ORDER BY, LIMIT, windows, subqueries or DISTINCT ON (`is_distinct_by_clause` in `rewrite/prune.rs`).
 
-**Test.** `wrong/setval-runs-in-a-left-join-that-nothing-reads.sql`, an expected failure.
+**Test:** The reproduction, and `calls_in_turn.sql`.
+
+**Cost:** None.
+
+A plan does not show where one query ends. So a volatile select list over another subquery that groups is dropped too, though PostgreSQL does not look that deep.

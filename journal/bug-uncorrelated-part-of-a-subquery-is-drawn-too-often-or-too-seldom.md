@@ -1,10 +1,12 @@
-# An uncorrelated part of a subquery is drawn too often or too seldom (open)
+# An uncorrelated part of a subquery was drawn too often or too seldom
 
-**Shows.** A volatile part of a correlated subquery that uses no outer value is not drawn as in PostgreSQL. A derived table inside LATERAL is drawn
-for each outer row, and not once. An arm of a UNION inside EXISTS is drawn once, and not for each outer row, so all rows pass or none does.
+**How it showed:** A volatile derived table inside LATERAL was drawn for each outer row, and an arm of a UNION inside EXISTS only once. PostgreSQL does the opposite.
 
-**Likely cause.** crates/planner/src/decorrelate/volatile.rs chooses by the shape of the subquery, and PostgreSQL by what it can pull up.
+**Cause:** Everything in an EXISTS was drawn once, and nothing in a LATERAL item.
 
-**History.** The LATERAL case came with the fixes that count calls; the build before them shared one draw even where PostgreSQL does not. The UNION case is older. No fix has been tried.
+**Fix:** Both go by what PostgreSQL merges into the outer query (`Merged` in `decorrelate/volatile.rs`): joins, filters and projections that are not volatile.
+A part is drawn once only if nothing else lies above it.
 
-**Test.** `wrong/uncorrelated-part-of-a-subquery-is-drawn-too-often-or-too-seldom.sql`, an expected failure.
+**Test:** The reproduction, and `calls_in_turn.sql`.
+
+**Cost:** An EXISTS with a UNION, HAVING or OFFSET over a sample draws that sample for each outer row, as PostgreSQL does.

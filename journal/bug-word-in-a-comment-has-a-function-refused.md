@@ -1,10 +1,11 @@
-# A word in a comment has a function refused (open)
+# A word in a comment had a function refused
 
-**Shows.** A PL/pgSQL function that only computes is refused with 0A000 in a correlated subquery that chooses a replicated table's rows to change,
-if a comment or string in its body has a word such as `update`.
+**How it showed:** A PL/pgSQL function that only computes was taken to draw if a comment, a string or a variable had a word such as `update`, or if any name was quoted.
 
-**Cause.** `may_draw` (crates/sql/src/routine/interpreted.rs) searches the body's words, and not its statements.
+**Cause:** `may_draw` searched the words of the body.
 
-**History.** It came with the fixes that count calls. Ignoring the words of statements was [tried](calls-in-subqueries.md), and dropped the write of an unread subquery.
+**Fix:** It asks for a *survey* of the parsed body (`plpgsql/src/survey.rs`): the statements tell the effects, and the tokens the names (`sql/src/routine/volatility.rs`).
 
-**Test.** `promise/word-in-a-comment-has-a-function-refused.sql`, an expected failure.
+**Test:** The reproduction, and `volatile_conditions.sql`.
+
+**Cost:** Such a body is parsed when its caller is bound. The interpreter then uses the same parse.

@@ -22,7 +22,7 @@ Three choices shaped it.
 
 Any error where PostgreSQL answers is a finding, with two exceptions that are counted: an overflow (22003) and a subquery's second
 row (21000), which depend on the rows that an expression is evaluated for. The four such cases that I shrank were all of that kind.
-Statements are at most 5,000 characters long, and a FULL JOIN's condition never has a subquery about both sides, which is refused.
+Statements are at most 5,000 characters long, and a FULL JOIN's condition never has a subquery about both sides, which was refused then.
 
 ## Can it fail?
 

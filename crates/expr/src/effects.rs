@@ -12,7 +12,7 @@ impl Expr {
     /// The same value, as an expression that runs even if it is unused.
     #[must_use]
     pub fn with_stand_in(self) -> Expr {
-        let function = SystemFunction { id: FunctionId::STAND_IN, name: "subquery".to_owned(), is_volatile: true };
+        let function = SystemFunction::new(FunctionId::STAND_IN, "subquery", true);
         Expr::SystemFunctionCall { function: Box::new(function), ty: self.ty(), args: vec![self] }
     }
 

@@ -45,7 +45,7 @@ model::formats! {
         #[since(V2)] 4 => is_day_first: bool; system, sleep, wanted, sequences
     }
 
-    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id }
+    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile }
     newtype ColumnId(u32)
     struct Column { 0 => id: ColumnId, 1 => ty: Type }
     enum CompareOp { 0 => Eq, 1 => NotEq, 2 => Lt, 3 => LtEq, 4 => Gt, 5 => GtEq, 6 => NotDistinct }

@@ -56,11 +56,25 @@ impl Expr {
 
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
-        self.any_node(|node| match node {
-            Expr::Call { name, .. } => overloads(name).iter().any(|f| f.is_volatile),
-            Expr::SystemFunctionCall { function, .. } => function.is_volatile,
-            _ => false,
-        })
+        self.any_node(|node| node.volatile_function().is_some())
+    }
+
+    /// The name of the function, if this node itself is a call of a volatile one.
+    pub fn volatile_function(&self) -> Option<&str> {
+        match self {
+            Expr::Call { name, .. } if overloads(name).iter().any(|f| f.is_volatile) => Some(name),
+            Expr::SystemFunctionCall { function, .. } if function.is_volatile => Some(&function.name),
+            _ => None,
+        }
+    }
+
+    /// Whether PostgreSQL would compute it only in the select list in which it is written, and never copy it into a
+    /// condition of the query around that.
+    pub fn stays_in_its_list(&self) -> bool {
+        self.is_volatile()
+            || self.any_node(
+                |node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_declared_volatile),
+            )
     }
 
     /// Whether it does something, as `pg_cancel_backend` does, and so must be evaluated for exactly its own rows.

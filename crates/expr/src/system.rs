@@ -89,4 +89,13 @@ pub struct SystemFunction {
     pub id: FunctionId,
     pub name: String,
     pub is_volatile: bool,
+    /// Set for a user's function that is declared VOLATILE, even if it has been found only to compute. Like the id, this
+    /// is never sent.
+    pub is_declared_volatile: bool,
+}
+
+impl SystemFunction {
+    pub fn new(id: FunctionId, name: &str, is_volatile: bool) -> Self {
+        Self { id, name: name.to_owned(), is_volatile, is_declared_volatile: false }
+    }
 }

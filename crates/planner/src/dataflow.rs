@@ -1,9 +1,9 @@
 //! Which columns each physical operator has to offer, and which it reads from its inputs.
 
 use expr::{Column, Expr};
-use plan::physical::{JoinKind, Operator, Routing};
+use plan::physical::{Fetch, JoinKind, Motion, Operator, Routing};
 
-use crate::scalar::{ColumnSet, columns_of};
+use crate::scalar::{ColumnSet, columns_of, ids};
 
 /// Returns the columns that an operator can output, given those of its inputs. The list is empty for `ClientData` and
 /// `SplitFiles`, whose columns are whichever their node lists.
@@ -50,52 +50,38 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     }
 }
 
-/// Returns the input columns that an operator refers to by id. Columns that it takes by position are not included.
-pub fn read(operator: &Operator) -> ColumnSet {
+/// Returns the expressions that an operator evaluates.
+pub fn evaluated(operator: &Operator) -> Vec<&Expr> {
     match operator {
-        Operator::Series { series, .. } => columns_of(series.exprs()),
-        Operator::Fetch(fetch) => [fetch.row_id.id].into(),
-        Operator::Filter(predicate) => predicate.columns(),
-        Operator::Project(exprs) => columns_of(exprs.iter().map(|(_, expr)| expr)),
+        Operator::Scan(scan) => scan.filters.iter().collect(),
+        Operator::Values { rows, .. } => rows.iter().flatten().collect(),
+        Operator::Series { series, .. } => series.exprs().collect(),
+        Operator::Filter(predicate) => vec![predicate],
+        Operator::Project(exprs) => exprs.iter().map(|(_, expr)| expr).collect(),
         Operator::Join(join) => {
-            columns_of(join.keys.iter().flat_map(|key| [&key.probe, &key.build]).chain(&join.residual))
+            join.keys.iter().flat_map(|key| [&key.probe, &key.build]).chain(&join.residual).collect()
         }
-        Operator::Prefilter(prefilter) => columns_of(prefilter.keys.iter().flat_map(|key| [&key.probe, &key.build])),
-        Operator::ApplyFilter { key, .. } => columns_of(key),
-        Operator::Aggregate { keys, aggregates, .. } => {
-            let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).flat_map(Expr::columns);
-            keys.iter().map(|key| key.id).chain(arguments).collect()
-        }
-        Operator::Window(window) => columns_of(window.exprs()),
-        Operator::PiecewiseWindow(piecewise) => {
-            columns_of(piecewise.window.exprs()).into_iter().chain([piecewise.piece.id]).collect()
-        }
-        Operator::RangePartition(partition) => columns_of(partition.ranges.exprs()),
-        Operator::Coarsen(coarsen) => columns_of(coarsen.ranges.exprs()),
-        Operator::PartitionTopN(list) => columns_of(list.partition_by.iter().chain([&list.sort_key.expr])),
-        Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
+        Operator::Prefilter(prefilter) => prefilter.keys.iter().flat_map(|key| [&key.probe, &key.build]).collect(),
+        Operator::ApplyFilter { key, .. } => key.iter().collect(),
+        Operator::Aggregate { aggregates, .. } => aggregates.iter().flat_map(|(_, it)| it.exprs()).collect(),
+        Operator::Window(window) => window.exprs(),
+        Operator::PiecewiseWindow(piecewise) => piecewise.window.exprs(),
+        Operator::RangePartition(partition) => partition.ranges.exprs().collect(),
+        Operator::Coarsen(coarsen) => coarsen.ranges.exprs().collect(),
+        Operator::PartitionTopN(list) => list.partition_by.iter().chain([&list.sort_key.expr]).collect(),
+        Operator::Sort { keys, .. } => keys.iter().map(|key| &key.expr).collect(),
         Operator::Motion(motion) => match &motion.routing {
-            Routing::Gather { merge } => columns_of(merge.iter().map(|key| &key.expr)),
+            Routing::Gather { merge } => merge.iter().map(|key| &key.expr).collect(),
             Routing::Redistribute { keys, .. }
             | Routing::Narrow { keys, .. }
             | Routing::CappedBroadcast { keys, .. }
-            | Routing::Standby { keys } => columns_of(keys),
-            Routing::Explicit(column) => [column.id].into(),
-            Routing::Broadcast | Routing::RoundRobin => ColumnSet::new(),
+            | Routing::Standby { keys } => keys.iter().collect(),
+            Routing::Explicit(_) | Routing::Broadcast | Routing::RoundRobin => Vec::new(),
         },
-        Operator::Delete { row_id, .. } => [row_id.id].into(),
-        Operator::Insert { values, checks, replaces, .. } => {
-            let checked = checks.iter().flat_map(|check| check.violated.columns());
-            values
-                .iter()
-                .map(|(_, column)| column.id)
-                .chain(checked)
-                .chain(replaces.iter().map(|old| old.row_id.id))
-                .collect()
-        }
-        Operator::Scan(_)
+        Operator::Insert { checks, .. } => checks.iter().map(|check| &check.violated).collect(),
+        Operator::Fetch(_)
+        | Operator::Delete { .. }
         | Operator::SystemScan { .. }
-        | Operator::Values { .. }
         | Operator::Checkpoint(_)
         | Operator::ClientData
         | Operator::SplitFiles { .. }
@@ -106,6 +92,24 @@ pub fn read(operator: &Operator) -> ColumnSet {
         | Operator::With { .. }
         | Operator::CteScan { .. }
         | Operator::Recursive { .. }
-        | Operator::OnlyOn(_) => ColumnSet::new(),
+        | Operator::OnlyOn(_) => Vec::new(),
     }
+}
+
+/// Returns the input columns that an operator refers to by id. Columns that it takes by position are not included.
+pub fn read(operator: &Operator) -> ColumnSet {
+    let bare: Vec<Column> = match operator {
+        Operator::Scan(_) | Operator::Values { .. } => return ColumnSet::new(),
+        Operator::Fetch(Fetch { row_id, .. }) | Operator::Delete { row_id, .. } => vec![*row_id],
+        Operator::Aggregate { keys, .. } => keys.clone(),
+        Operator::PiecewiseWindow(piecewise) => vec![piecewise.piece],
+        Operator::Motion(Motion { routing: Routing::Explicit(column), .. }) => vec![*column],
+        Operator::Insert { values, replaces, .. } => {
+            values.iter().map(|(_, column)| *column).chain(replaces.iter().map(|old| old.row_id)).collect()
+        }
+        _ => Vec::new(),
+    };
+    let mut columns = columns_of(evaluated(operator));
+    columns.extend(ids(&bare));
+    columns
 }

@@ -2,8 +2,9 @@
 //!
 //! A plan goes through these steps, in the order in which to read them:
 //!
-//! 1. [`constant_errors`] fails on the likes of `1/0`, [`written_order`] gives the order of a subquery to whatever reads
-//!    it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
+//! 1. [`constant_errors`] fails on the likes of `1/0`, [`calls_on_demand`] spares the calls of rows that are never read,
+//!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence
+//!    of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -11,7 +12,7 @@
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
 //!    [`empty_build`] marks the joins whose probe side may be skipped, and [`capped_broadcast`] limits the broadcasts whose
 //!    size is in doubt. [`checkpoints`] marks the work that is to outlive a failure.
-//! 5. [`validate`] checks the result.
+//! 5. [`validate`] checks the result. All along, a [`census`] checks that no volatile call is copied, hoisted or dropped.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
 //! queries that can show parts of step 2's result to be empty. For one whose estimates prove wrong, [`feedback`] corrects
@@ -20,7 +21,9 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod calls_on_demand;
 mod capped_broadcast;
+mod census;
 mod checkpoints;
 mod constant_errors;
 mod cost;
@@ -54,6 +57,8 @@ use model::catalog::Distribution;
 use model::{Result, SegmentId};
 use plan::Columns;
 use plan::logical::{Logical, Query};
+
+use census::{Census, Licence};
 
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
@@ -96,10 +101,14 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
+    let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
+    calls_on_demand::limit_to_demand(&mut root, &mut columns);
+    let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);
-    let root = decorrelate::decorrelate(root, &wanted, &mut columns, context, options)?;
-    let root = rewrite::rewrite(root, &wanted, &mut columns, context);
+    let root = decorrelate::decorrelate(root, &wanted, turns, &mut columns, context, options)?;
+    census.follow("decorrelation", Licence::Decorrelate, &root)?;
+    let root = rewrite::rewrite(root, &wanted, &mut columns, context)?;
     Ok(Rewritten { root, outputs, columns })
 }
 
@@ -107,8 +116,10 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
     let Rewritten { root, outputs, mut columns } = query;
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
+    let census = Census::of(&root);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
     let (plan, trace) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
+    census.check_placed(&plan.root)?;
     Ok(Planned { plan, columns, fired: environment.rules().fired(), trace, revisions: Vec::new() })
 }

@@ -88,6 +88,15 @@ pub fn as_literal(expr: &Expr) -> Option<&Value> {
     if let Expr::Literal(value, _) = expr { Some(value) } else { None }
 }
 
+/// An expression that is NULL, and evaluates nothing else, where the guard does not hold.
+pub fn only_if(guard: &Expr, expr: Expr) -> Expr {
+    if *guard == Expr::TRUE {
+        return expr;
+    }
+    let otherwise = Box::new(Expr::null(expr.ty()));
+    Expr::Case { branches: vec![(guard.clone(), expr)], otherwise }
+}
+
 pub fn any(mut disjuncts: Vec<Expr>) -> Expr {
     if disjuncts.len() > 1 { Expr::Or(disjuncts) } else { disjuncts.pop().unwrap_or(Expr::FALSE) }
 }

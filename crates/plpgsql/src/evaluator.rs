@@ -7,11 +7,11 @@ use std::sync::Arc;
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Context, Expr};
 use futures::FutureExt;
-use model::catalog::Catalog;
+use model::catalog::{Catalog, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::{DeclaredType, Environment, Parameters, Parsed, Statement};
+use sql::{DeclaredType, Environment, Parameters, Parsed, Statement, Survey};
 
 use crate::runtime::{Notices, Runtime};
 
@@ -156,6 +156,10 @@ impl Environment for Evaluator {
 
     fn context(&self) -> &Context {
         &self.context
+    }
+
+    fn survey(&self, routine: &Arc<Routine>) -> Result<Survey> {
+        self.runtime.survey(routine)
     }
 
     fn current_role(&self) -> RoleId {

@@ -15,6 +15,7 @@ mod per_row;
 mod program;
 mod runtime;
 mod settings;
+mod survey;
 
 pub use conditions::is_ledgerlines_own;
 pub use evaluator::{Evaluator, SessionFacts, constant_row};

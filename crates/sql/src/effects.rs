@@ -5,9 +5,10 @@
 //!
 //! Invariant: a condition that is repeated in the definition of such a column is not volatile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, Expr, SortKey};
+use model::Result;
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
@@ -50,6 +51,52 @@ impl Binder<'_> {
         }
         let values = columns.iter().copied().map(Expr::Column);
         values.map(|value| if has_effect { value.with_stand_in() } else { value }).collect()
+    }
+
+    /// One more use of operands that PostgreSQL computes anew for each use. Whatever volatile they wait for is copied.
+    pub fn repetition_of(&mut self, operands: &[Expr]) -> Result<Vec<Expr>> {
+        let mut copies = HashMap::new();
+        let repeat = |operand| {
+            let mut copy = self.copy_of(operand)?;
+            self.repeat_deferred(&mut copy, &mut copies)?;
+            Ok(copy)
+        };
+        operands.iter().map(repeat).collect()
+    }
+
+    /// A grouping key has one value for each group, however often it is named.
+    fn is_in_grouping_key(&self, column: Column) -> bool {
+        let keys = self.levels.last().into_iter().flat_map(|level| &level.written_keys);
+        keys.filter_map(|key| key.first.as_ref()).any(|(_, value)| value.columns().contains(&column.id))
+    }
+
+    fn repeat_deferred(&mut self, expr: &mut Expr, copies: &mut HashMap<ColumnId, Column>) -> Result<()> {
+        for column in self.deferred_in(expr).iter().filter_map(Expr::as_column) {
+            let is_copied = copies.get(&column.id).is_some_and(|copy| self.deferred.contains_key(&copy.id));
+            if is_copied || self.is_in_grouping_key(column) || !self.waits_for(&column.into(), Expr::is_volatile) {
+                continue;
+            }
+            self.count_join()?;
+            let mut deferred = self.deferred[&column.id].clone();
+            if let Deferred::Subquery { plan, .. } = &mut deferred {
+                let (copy, renamed) = plan.duplicate(&mut self.columns);
+                **plan = copy;
+                copies.extend(renamed);
+            }
+            for part in deferred.exprs_mut() {
+                *part = self.copy_of(part)?;
+                self.nested(|binder| binder.repeat_deferred(part, copies))?;
+            }
+            let copy = *copies.entry(column.id).or_insert_with(|| self.columns.add_like(column));
+            if let Deferred::Computed(made, _) | Deferred::Subquery { kind: JoinKind::Mark { mark: made, .. }, .. } =
+                &mut deferred
+            {
+                *made = copy;
+            }
+            self.deferred.insert(copy.id, deferred);
+        }
+        expr.replace(&mut |part| Some((*copies.get(&part.as_column()?.id)?).into()));
+        Ok(())
     }
 
     /// The volatile operands that an expression waits for.
@@ -135,15 +182,26 @@ impl Binder<'_> {
     }
 
     /// Keeps the branches of a CASE, COALESCE, AND or OR from computing their operands for rows that do not reach them.
-    pub fn guard_branches(&mut self, mut choice: Expr) -> Expr {
+    pub fn guard_branches(&mut self, choice: Expr) -> Expr {
+        self.guard(choice, true)
+    }
+
+    /// The conjuncts of a whole condition become filters, which guard the subqueries of later ones by lying beneath them.
+    pub fn guard_conjuncts(&mut self, conjuncts: Vec<Expr>) -> Expr {
+        self.guard(Expr::And(conjuncts), false)
+    }
+
+    fn guard(&mut self, mut choice: Expr, guards_subqueries: bool) -> Expr {
         if self.deferred.is_empty() {
             return choice;
         }
         let mut branches = branches_of(&mut choice);
+        // The planner guards a subquery by repeating the conditions before it, which must then not be volatile.
+        let has_volatile_guard = guards_subqueries && branches.iter().any(|branch| branch.tested.is_volatile());
         let waits = |expr: &Expr| {
             let mut has_stand_in = false;
             expr.visit(&mut |part| has_stand_in |= part.is_stand_in());
-            has_stand_in || !self.operands_of(expr).is_empty()
+            has_stand_in || !self.operands_of(expr).is_empty() || has_volatile_guard && self.has_deferred(expr)
         };
         let Some(last) = branches.iter().rposition(|branch| waits(branch.tested) || branch.result.is_some_and(waits))
         else {

@@ -1,8 +1,23 @@
 //! What binding needs from the session.
 
-use model::catalog::{Catalog, Drift};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use model::catalog::{Catalog, Drift, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
+
+/// What a routine's own body may do, apart from what it calls.
+#[derive(Default)]
+pub struct Survey {
+    /// Whether one of its statements does more than compute, read or fail.
+    pub has_effect: bool,
+    /// Whether it has a RAISE or an ASSERT.
+    pub raises: bool,
+    /// The names in it that stand before a parenthesis, and the others. A qualified name counts as its parts.
+    pub called: HashSet<String>,
+    pub named: HashSet<String>,
+}
 
 pub trait Environment {
     /// At the statement's snapshot, with the transaction's own changes.
@@ -43,6 +58,10 @@ pub trait Environment {
     /// Whether it interprets the calls that [`crate::Bound::call`] asks for.
     fn runs_calls(&self) -> bool {
         false
+    }
+    /// Parses a routine's body. One that cannot takes the body to do anything.
+    fn survey(&self, _routine: &Arc<Routine>) -> Result<Survey> {
+        Ok(Survey { has_effect: true, ..Survey::default() })
     }
     /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.
     fn has_fixed_snapshot(&self) -> bool {

@@ -134,6 +134,8 @@ impl Clause {
 /// One query: what its expressions can see, and what they have asked to be computed across its rows.
 #[derive(Default)]
 pub(crate) struct Level {
+    /// The WHERE, ON or HAVING that is being bound.
+    pub condition: Option<*const ast::Expr>,
     pub sources: Vec<Source>,
     pub clause: Clause,
     /// The clause that holds the aggregate whose arguments are being bound.
@@ -142,6 +144,7 @@ pub(crate) struct Level {
     /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
+    pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
     pub merged_columns: HashMap<ColumnId, Expr>,
     pub aggregates: Vec<(Column, Aggregate)>,

@@ -85,6 +85,11 @@ fn is_always_generated(table: &Table, position: usize) -> bool {
     matches!(table.identity(table.columns[position].number), Some((_, Identity::Always)))
 }
 
+/// Whether a column's default comes from a sequence.
+fn is_drawn(table: &Table, position: usize, default: &Expr) -> bool {
+    table.identity(table.columns[position].number).is_some() || default.moves_sequence()
+}
+
 fn generated_always(message: String, column: &TableColumn) -> SqlError {
     SqlError::new(SqlState::GENERATED_ALWAYS, message)
         .detail(format!("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
@@ -321,18 +326,24 @@ impl Binder<'_> {
         let mut order = Vec::new();
         let (plan, given) = match rows {
             None => (Logical::unit(), Vec::new()),
-            Some(ast::Query { with: None, body: ast::Body::Values(values), ordering }) if ordering.is_empty() => {
-                let positions = inserted_positions(table, columns, values[0].len())?;
+            Some(query @ ast::Query { with: None, body: ast::Body::Values(values), ordering })
+                if ordering.is_empty() =>
+            {
+                let mut positions = inserted_positions(table, columns, values[0].len())?;
                 let mut early = match &values[..] {
                     [row] if self.may_call_after_defaults() && !row.iter().any(is_expansion) => {
                         self.in_column_order(table, columns, &positions, row)?
                     }
                     _ => BTreeMap::new(),
                 };
-                let mut rows = self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
-                    Some(bound) => Ok(bound),
-                    None => binder.inserted_value(table, positions[n], columns.overriding, value),
-                })?;
+                let mut rows = if values.len() > 1 && self.may_use_sequences(query)? {
+                    self.rows_with_their_draws(table, columns, &mut positions, values)?
+                } else {
+                    self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
+                        Some(bound) => Ok(bound),
+                        None => binder.inserted_value(table, positions[n], columns.overriding, value),
+                    })?
+                };
                 let mut given = Vec::from_iter(early);
                 let stored = positions.iter().map(|position| &table.columns[*position]);
                 let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
@@ -426,13 +437,51 @@ impl Binder<'_> {
         self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
             for position in 0..end {
                 let written = written.get(&position).copied().unwrap_or(&ast::Expr::Default);
-                let value = binder.inserted_value(table, position, columns.overriding, written)?;
-                let is_identity = table.identity(table.columns[position].number).is_some();
-                let is_drawn = *written == ast::Expr::Default && (is_identity || value.moves_sequence());
-                bound.insert(position, if is_drawn { binder.as_earlier_effect(value)? } else { value });
+                bound.insert(position, binder.value_in_turn(table, position, columns.overriding, written)?);
             }
             Ok(bound)
         })
+    }
+
+    /// Binds several rows of VALUES, each followed by the defaults that it draws from sequences, as PostgreSQL computes
+    /// them. The columns of those are added to `positions`.
+    fn rows_with_their_draws(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        positions: &mut Vec<usize>,
+        values: &[Vec<ast::Expr>],
+    ) -> Result<Vec<Vec<Expr>>> {
+        let mut drawn = Vec::new();
+        for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
+            let default = self.default_in(table, &table.columns[position])?;
+            drawn.extend(is_drawn(table, position, &default).then_some(position));
+        }
+        let mut draws = Vec::new();
+        let mut rows = self.value_rows(values, |binder, n, value| {
+            let value = binder.value_in_turn(table, positions[n], columns.overriding, value)?;
+            if n + 1 == positions.len() {
+                let draw = |position: &usize| binder.value_in_turn(table, *position, None, &ast::Expr::Default);
+                draws.push(drawn.iter().map(draw).collect::<Result<Vec<_>>>()?);
+            }
+            Ok(value)
+        })?;
+        rows.iter_mut().zip(draws).for_each(|(row, draws)| row.extend(draws));
+        positions.extend(drawn);
+        Ok(rows)
+    }
+
+    /// A value of VALUES. If it is a default that moves a sequence, it is drawn before the interpreted calls that follow.
+    fn value_in_turn(
+        &mut self,
+        table: &Table,
+        position: usize,
+        overriding: Option<Overriding>,
+        written: &ast::Expr,
+    ) -> Result<Expr> {
+        let value = self.inserted_value(table, position, overriding, written)?;
+        let is_effect = *written == ast::Expr::Default && is_drawn(table, position, &value) && !self.has_writes_in_with;
+        if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 
     /// A value for each column, given those at some positions.
@@ -547,6 +596,7 @@ impl Binder<'_> {
         address.check_same_in_every_copy(table, &plan)?;
         self.require_select_if_target_is_read(table);
         let table = self.lock_searched_partitions(&mut plan, table, address.row_id);
+        let (plan, address) = self.choose_for_all_copies(plan, &table, address)?;
         Ok(Found { plan, table, address, if_repeated: None })
     }
 

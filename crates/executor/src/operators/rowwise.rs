@@ -1,6 +1,6 @@
 //! The operators that keep nothing from one batch to the next.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
@@ -64,13 +64,29 @@ pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Con
         Expr::Literal(value, _) => Ok(value.clone()),
         _ => expr::evaluate_constant(expr, context),
     };
-    let column = |position: usize| {
-        let values = rows.iter().map(|row| value(&row[position])).collect::<Result<Vec<_>>>()?;
-        Ok(Value::to_array(columns[position].ty.layout(), &values))
+    let wanted = positions(&node.columns, &ids(columns))?;
+    let arrays = || {
+        // As in PostgreSQL, one row makes all its calls before the next makes any.
+        let mut drawn = HashMap::new();
+        for (number, row) in rows.iter().enumerate() {
+            for (position, expr) in
+                row.iter().enumerate().filter(|(it, expr)| expr.is_volatile() && wanted.contains(it))
+            {
+                drawn.insert((number, position), value(expr)?);
+            }
+        }
+        let column = |&position: &usize| {
+            let cell = |(number, row): (usize, &Vec<Expr>)| match drawn.remove(&(number, position)) {
+                Some(drawn) => Ok(drawn),
+                None => value(&row[position]),
+            };
+            let values = rows.iter().enumerate().map(cell).collect::<Result<Vec<_>>>()?;
+            Ok(Value::to_array(columns[position].ty.layout(), &values))
+        };
+        wanted.iter().map(column).collect::<Result<_>>()
     };
-    let arrays: Result<_> = positions(&node.columns, &ids(columns))?.into_iter().map(column).collect();
     // A value that fails does so only if the rows are read.
-    let mut batches = arrays.map(|arrays| usual_batches(Batch::new(arrays, rows.len())));
+    let mut batches = arrays().map(|arrays| usual_batches(Batch::new(arrays, rows.len())));
     Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
 }
 

@@ -21,6 +21,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use super::gate::rows_that_ask;
 use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
+use super::turns::order_of_calls;
 use super::volatile::{is_drawn_anew, is_drawn_for_each_row};
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
@@ -173,7 +174,9 @@ impl Decorrelator<'_> {
     }
 
     fn columns_like(&mut self, columns: &[Column]) -> Vec<Column> {
-        columns.iter().map(|column| self.columns.add_like(*column)).collect()
+        let copies: Vec<_> = columns.iter().map(|column| self.columns.add_like(*column)).collect();
+        columns.iter().zip(&copies).for_each(|(column, copy)| self.turns.note_copy(column.id, *copy));
+        copies
     }
 
     fn push_into(&mut self, input: &mut Logical, domain: &mut Domain) -> Result<Vec<Column>> {
@@ -190,6 +193,7 @@ impl Decorrelator<'_> {
                 carried,
             ));
         }
+        let order_of_calls = order_of_calls(&mut plan, self.columns);
         let carried = match &mut plan {
             Logical::Sort { input, .. } => return self.push(input.take(), domain),
             Logical::Values { columns, rows } => {
@@ -268,6 +272,11 @@ impl Decorrelator<'_> {
                 return Err(SqlError::internal("a scan or a write depends on an outer query"));
             }
         };
+        if let Some(order) = order_of_calls {
+            let input = plan.inputs_mut().remove(0);
+            self.sort_for_calls(input, &carried, order);
+            domain.bind(input, &carried);
+        }
         domain.bind(&mut plan, &carried);
         Ok((plan, carried))
     }
@@ -289,6 +298,7 @@ impl Decorrelator<'_> {
             let carried = self.push_into(left, domain)?;
             right.visit_mut(&mut |node| domain.bind(node, &carried));
             self.correlate_rounds(right, domain, &carried)?;
+            self.hand_turns_to(right, left, &carried);
             carried
         } else if !is_full && !domain.reaches(right) {
             self.push_into(left, domain)?

@@ -13,7 +13,7 @@ use expr::{Aggregate, Column, Expr};
 use plan::logical::{JoinKind, Logical};
 
 use super::uses_any;
-use crate::scalar::{ColumnSet, any, ids, size};
+use crate::scalar::{ColumnSet, any, ids, only_if, size};
 use crate::subquery_joins::is_subquery;
 
 /// A CASE with a subquery in each of its branches has guards of quadratic size. A larger one than this is not used.
@@ -104,15 +104,6 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             }
         }
     }
-}
-
-/// An expression that is NULL, and evaluates nothing else, where the guard does not hold.
-pub(super) fn only_if(guard: &Expr, expr: Expr) -> Expr {
-    if *guard == Expr::TRUE {
-        return expr;
-    }
-    let otherwise = Box::new(Expr::null(expr.ty()));
-    Expr::Case { branches: vec![(guard.clone(), expr)], otherwise }
 }
 
 /// In `1 / x IN (SELECT ...)` the division becomes a join's key, which is computed for all rows.

@@ -10,6 +10,7 @@
 //! 3. [`domain`] feeds the right side the distinct outer values. It always works, but reads the left side twice.
 //!
 //! A [`volatile`] subquery takes the first method or the last, with a domain that has a value for each outer row.
+//! If those rows have an order, it makes its calls for them in their [`turns`].
 //!
 //! Then [`marks`] builds the third truth value of IN and ANY from joins that have only two.
 //!
@@ -31,6 +32,7 @@ mod postpone;
 mod reuse;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod volatile;
 
 use std::collections::{HashMap, HashSet};
@@ -43,16 +45,18 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
+pub use turns::Turns;
 use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
-use crate::scalar::ColumnSet;
+use crate::scalar::{ColumnSet, only_if};
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
 
 pub fn decorrelate(
     mut root: Logical,
     outputs: &ColumnSet,
+    turns: Turns,
     columns: &mut Columns,
     context: &Context,
     options: Options,
@@ -71,6 +75,7 @@ pub fn decorrelate(
         columns,
         rules: &context.rules,
         speculates,
+        turns,
         null_as: HashMap::new(),
         copied_columns: 0,
         is_in_step: false,
@@ -78,13 +83,20 @@ pub fn decorrelate(
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
-        decorrelator.draw_sources_of_exists_once(&mut root)?;
+        decorrelator.draw_joined_sources_once(&mut root)?;
         if !speculates {
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
         rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, outputs, decorrelator.columns, &context.rules, !speculates);
+        root = postpone::postpone_subqueries(
+            root,
+            outputs,
+            &mut decorrelator.turns,
+            decorrelator.columns,
+            &context.rules,
+            !speculates,
+        );
         root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.
@@ -135,6 +147,7 @@ struct Decorrelator<'a> {
     rules: &'a Rules,
     /// Whether a subquery that has no guard may be speculative.
     speculates: bool,
+    turns: Turns,
     /// The marks whose only reader cannot tell NULL from this value.
     null_as: HashMap<ColumnId, bool>,
     copied_columns: usize,
@@ -220,7 +233,7 @@ impl Decorrelator<'_> {
             outer.is_exact = false;
             right = right.fenced();
         }
-        if outer.is_exact {
+        if outer.is_exact || !self.turns.among(&outer.columns).is_empty() {
             return self.join_by_domain(left, kind, right, condition, &outer);
         }
         if kind == JoinKind::Left && condition == Expr::TRUE && has_exactly_one_row(&right) {
@@ -375,7 +388,7 @@ fn has_no_from(plan: &Logical) -> bool {
 fn guard_expressions(plan: &mut Logical, guard: &Expr) {
     plan.visit_mut(&mut |node| {
         for expr in node.exprs_mut().into_iter().filter(|expr| expr.can_fail()) {
-            *expr = guard::only_if(guard, std::mem::replace(expr, Expr::TRUE));
+            *expr = only_if(guard, std::mem::replace(expr, Expr::TRUE));
         }
     });
 }

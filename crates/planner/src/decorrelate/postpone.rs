@@ -13,8 +13,8 @@ use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
-use super::pass_on;
 use super::reuse::{Kept, is_repeatable};
+use super::{Turns, pass_on};
 use crate::rewrite::prune_with_subqueries;
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
@@ -23,11 +23,13 @@ use crate::subquery_joins::is_subquery;
 pub(super) fn postpone_subqueries(
     root: Logical,
     outputs: &ColumnSet,
+    turns: &mut Turns,
     columns: &mut Columns,
     rules: &Rules,
     is_exact: bool,
 ) -> Logical {
-    let mut postponer = Postponer { columns, rules, is_exact, may_copy_what_varies: true, varying_copies: Vec::new() };
+    let mut postponer =
+        Postponer { turns, columns, rules, is_exact, may_copy_what_varies: true, varying_copies: Vec::new() };
     if !is_exact {
         return postponer.settled(root);
     }
@@ -177,6 +179,7 @@ enum Goal {
 }
 
 struct Postponer<'a> {
+    turns: &'a mut Turns,
     columns: &'a mut Columns,
     rules: &'a Rules,
     is_exact: bool,
@@ -231,7 +234,13 @@ impl Postponer<'_> {
                     self.rules.record(Rule::SubqueryAfterLimit);
                 }
                 let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
-                let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
+                let mut limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit });
+                let subqueries = limited.pending.iter_mut().filter_map(|pending| match &mut pending.computation {
+                    Computation::Subquery(_, subquery) => Some(&mut **subquery),
+                    Computation::Column(..) => None,
+                });
+                self.turns.assign_after_limit(&mut limited.plan, &keys, subqueries, self.columns);
+                let limited = limited.attach_all();
                 // A join does not keep the order of its rows.
                 Partial::complete(if keys.is_empty() {
                     limited
@@ -322,7 +331,7 @@ fn project(mut input: Partial, exprs: Vec<(Column, Expr)>) -> Partial {
 }
 
 /// The keys of the sort that a limit would take its rows from. The plan now outputs their columns.
-fn expose_order(plan: &mut Logical) -> Vec<SortKey> {
+pub(super) fn expose_order(plan: &mut Logical) -> Vec<SortKey> {
     match plan {
         Logical::Sort { keys, .. } => keys.clone(),
         Logical::Project { input, exprs } => {

@@ -116,6 +116,7 @@ impl Decorrelator<'_> {
 
     pub(super) fn copy(&mut self, plan: &Logical) -> Result<(Logical, HashMap<ColumnId, Column>)> {
         let (copy, renamed) = plan.duplicate(self.columns);
+        renamed.iter().for_each(|(original, copy)| self.turns.note_copy(*original, *copy));
         self.copied_columns += renamed.len() + 1;
         if self.copied_columns > MAX_COPIED_COLUMNS {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "subqueries are nested too deeply"));

@@ -10,7 +10,8 @@ fn decorrelated(query: &str) -> Logical {
     let mut query = environment.query(query).unwrap();
     let outputs = query.outputs.iter().map(|(_, column)| column.id).collect();
     let context = expr::Context::default();
-    decorrelate(query.root, &outputs, &mut query.columns, &context, crate::Options::default()).unwrap()
+    decorrelate(query.root, &outputs, super::Turns::default(), &mut query.columns, &context, crate::Options::default())
+        .unwrap()
 }
 
 /// The scans, joins and `With`s of a decorrelated query, parents first.

@@ -5,60 +5,116 @@
 //!
 //! Invariant: a subquery that draws for each outer row is never lifted, since that computes it for each inner row instead.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, Type};
 use plan::logical::{CteId, JoinKind, Logical};
-use plan::{Frame, Window, WindowCall, WindowFunction};
+use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use super::gate::can_fail;
 use super::reuse::can_be_copied;
 use super::{Decorrelator, Outer};
 use crate::rewrite::{contains, writes};
 use crate::scalar::ids;
-use crate::subquery_joins::{is_subquery, joins_subquery};
+use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
+
+/// Adds a column that tells the rows apart, and returns it.
+pub(super) fn add_row_number(plan: &mut Logical, order_by: Vec<SortKey>, columns: &mut Columns) -> Column {
+    let number = columns.add("outer_row", Type::Int8);
+    let calls = vec![(number, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
+    let window = Window { order_by, calls, ..Window::default() };
+    *plan = Logical::Window { input: Box::new(plan.take()), window };
+    number
+}
+
+/// What PostgreSQL merges into the query around it, if it does no more than join and filter.
+#[derive(Clone, Copy, PartialEq)]
+enum Merged {
+    Exists,
+    Lateral,
+    /// The right side of a left join. It is run for each outer row if an output that uses that row need not be NULL.
+    NullableLateral,
+}
+
+impl Merged {
+    /// Whether a node that uses outer values is merged with the rest.
+    fn takes(self, node: &Logical) -> bool {
+        match node {
+            Logical::Project { input, exprs } => {
+                let inner = ids(&input.outputs());
+                let can_wait =
+                    |expr: &Expr| expr.columns().is_subset(&inner) || expr.is_null_when(&|id| inner.contains(&id));
+                !draws(node) && (self != Merged::NullableLateral || exprs.iter().all(|(_, expr)| can_wait(expr)))
+            }
+            Logical::Filter { .. } | Logical::Join { .. } => self != Merged::Exists || !draws(node),
+            Logical::With { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+/// What is left of a subquery once PostgreSQL has discarded the clauses that mean nothing to EXISTS.
+fn source_of_exists(plan: &mut Logical) -> &mut Logical {
+    let is_discarded = match plan {
+        Logical::Project { .. } | Logical::Sort { .. } | Logical::Limit { offset: 0, limit: Some(1..), .. } => true,
+        Logical::Aggregate { keys, aggregates, .. } => !keys.is_empty() && aggregates.is_empty(),
+        _ => false,
+    };
+    if is_discarded && !plan.free_columns().is_empty() { source_of_exists(plan.inputs_mut().remove(0)) } else { plan }
+}
 
 impl Decorrelator<'_> {
-    /// Adds a column that tells the rows apart, and returns it.
     pub(super) fn number_rows(&mut self, plan: &mut Logical) -> Column {
-        let number = self.columns.add("outer_row", Type::Int8);
-        let calls = vec![(number, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
-        let window = Window { calls, ..Window::default() };
-        *plan = Logical::Window { input: Box::new(plan.take()), window };
-        number
+        add_row_number(plan, Vec::new(), self.columns)
     }
 
-    /// PostgreSQL makes a join of a correlated EXISTS, so all outer rows meet the same sample in its FROM.
-    pub(super) fn draw_sources_of_exists_once(&mut self, node: &mut Logical) -> Result<()> {
-        node.inputs_mut().into_iter().try_for_each(|input| self.draw_sources_of_exists_once(input))?;
-        match node {
-            Logical::Join { kind: JoinKind::Mark { test, .. }, right, .. } if *test == Expr::TRUE => {
-                if right.is_volatile() && !right.free_columns().is_empty() { self.draw_once(right) } else { Ok(()) }
+    /// PostgreSQL makes a join of a simple EXISTS or LATERAL item, so all outer rows meet the same sample in its FROM.
+    pub(super) fn draw_joined_sources_once(&mut self, node: &mut Logical) -> Result<()> {
+        node.inputs_mut().into_iter().try_for_each(|input| self.draw_joined_sources_once(input))?;
+        let Logical::Join { kind, left, right, .. } = node else { return Ok(()) };
+        if !right.is_volatile() || right.free_columns().is_empty() {
+            return Ok(());
+        }
+        match kind {
+            JoinKind::Mark { test, .. } if *test == Expr::TRUE => {
+                self.draw_once(source_of_exists(right), Merged::Exists)
             }
+            _ if correlated_columns(left, right).is_empty() => Ok(()),
+            JoinKind::Inner => self.draw_once(right, Merged::Lateral),
+            JoinKind::Left => self.draw_once(right, Merged::NullableLateral),
             _ => Ok(()),
         }
     }
 
-    /// Makes a WITH query of each volatile part of a subquery that uses no outer value.
-    fn draw_once(&mut self, node: &mut Logical) -> Result<()> {
+    /// Makes a WITH query of each volatile part of a merged subquery that uses no outer value.
+    fn draw_once(&mut self, node: &mut Logical, merged: Merged) -> Result<()> {
+        let is_correlated = !node.free_columns().is_empty();
         match node {
-            _ if draws(node) && node.free_columns().is_empty() => *node = self.store(node)?.around(node.take()),
-            Logical::With { body: input, .. } => self.draw_once(input)?,
-            Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left)?,
+            _ if is_correlated && !merged.takes(node) => {}
+            _ if !is_correlated && draws(node) => *node = self.store(node)?.around(node.take()),
+            Logical::With { body: input, .. } => self.draw_once(input, merged)?,
+            Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left, merged)?,
             Logical::Recursive { .. } => {}
-            _ => node.inputs_mut().into_iter().try_for_each(|input| self.draw_once(input))?,
+            _ => node.inputs_mut().into_iter().try_for_each(|input| self.draw_once(input, merged))?,
         }
         Ok(())
     }
 
     /// Keeps a WITH query that only subqueries read from having its effects if no row can reach them.
     pub(super) fn gate_effects_of_ctes(&mut self, node: &mut Logical) -> Result<()> {
-        node.inputs_mut().into_iter().try_for_each(|input| self.gate_effects_of_ctes(input))?;
-        let Logical::With { cte, definition, body } = node else { return Ok(()) };
+        let Logical::With { cte, definition, body } = node else {
+            return node.inputs_mut().into_iter().try_for_each(|input| self.gate_effects_of_ctes(input));
+        };
+        self.gate_effects_of_ctes(definition)?;
+        self.gate_definition(*cte, definition, body)?;
+        self.gate_effects_of_ctes(body)
+    }
+
+    fn gate_definition(&mut self, cte: CteId, definition: &mut Logical, body: &Logical) -> Result<()> {
         if !definition.runs_even_if_unused() || writes(definition) || !definition.free_columns().is_empty() {
             return Ok(());
         }
-        let Some(readers) = rows_that_may_read(body, *cte).filter(|readers| !readers.is_empty()) else { return Ok(()) };
+        let Some(readers) = rows_that_may_read(body, cte).filter(|readers| !readers.is_empty()) else { return Ok(()) };
         let mut inputs = Vec::new();
         for rows in readers.iter().dedup() {
             let input = Box::new(self.copy(rows)?.0.keep([]));
@@ -67,7 +123,7 @@ impl Decorrelator<'_> {
         let mut reaching = Logical::UnionAll { columns: Vec::new(), inputs };
         let kept = self.store(&mut reaching)?;
         self.add_gates(definition, &reaching, false)?;
-        **definition = kept.around(definition.take());
+        *definition = kept.around(definition.take());
         Ok(())
     }
 }
@@ -78,6 +134,14 @@ fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
     let is_scan = |node: &Logical| matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte);
     match node {
         _ if is_scan(node) => None,
+        // Another WITH query reads it only if that one is read itself.
+        Logical::With { cte: reader, definition, body }
+            if contains(definition, &is_scan)
+                && !writes(definition)
+                && let Some(of_reader) = rows_that_may_read(body, *reader) =>
+        {
+            Some([of_reader, rows_that_may_read(body, cte)?].concat())
+        }
         Logical::Join { kind, left, right, condition } if is_subquery(kind) && contains(right, &is_scan) => {
             let mut rows = beneath_subqueries(left)?.clone();
             if condition.columns().is_subset(&ids(&rows.outputs())) && !condition.can_fail() {

@@ -34,7 +34,9 @@ pub fn is_join_tree(node: &Logical) -> bool {
         Logical::Filter { input, .. } | Logical::Project { input, .. } => {
             // Nothing may be done before a join that cannot move, so what is above it is no part of its tree.
             let is_fixed = matches!(&**input, Logical::Join { kind, condition, .. } if !is_movable(kind, condition));
-            !is_fixed && is_join_tree(input) && !node.exprs().into_iter().any(Expr::is_volatile)
+            let stays =
+                if matches!(node, Logical::Project { .. }) { Expr::stays_in_its_list } else { Expr::is_volatile };
+            !is_fixed && is_join_tree(input) && !node.exprs().into_iter().any(stays)
         }
         _ => false,
     }

@@ -89,7 +89,7 @@ impl Planner<'_> {
             let key = renamed[&key.id];
             let condition = if is_common { is_among(key, &values) } else { is_not_among(key, &values) };
             let outputs = ids(&input.outputs());
-            let rows = rewrite(input.filter(condition), &outputs, self.columns, self.environment.context);
+            let rows = rewrite(input.filter(condition), &outputs, self.columns, self.environment.context)?;
             branches.push(match totals_rule.filter(|_| is_common) {
                 Some(rule) => self.window_by_totals(rows, window, rule)?,
                 None => self.plan(rows).map(|rows| self.place_window(rows, &window, None, is_common))?,

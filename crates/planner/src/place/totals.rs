@@ -52,7 +52,7 @@ impl Planner<'_> {
             _ => self.peer_group_results(&input, window)?,
         };
         let joined = input.join(JoinKind::Left, totals, Expr::all(same_keys)).keep(outputs.iter().copied());
-        let joined = rewrite(joined, &ids(&outputs), self.columns, self.environment.context);
+        let joined = rewrite(joined, &ids(&outputs), self.columns, self.environment.context)?;
         self.plan(joined)
     }
 

@@ -5,7 +5,7 @@
 //! even among the first few of its own share: a row's rank in the whole partition is never better than that.
 //! And wherever they are ranked, a [`PartitionTopN`] first drops most of them without sorting.
 
-use expr::{CompareOp, Expr};
+use expr::{CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, Rule, Value};
 use plan::logical::Logical;
@@ -64,6 +64,10 @@ impl Planner<'_> {
         let mut apart = Vec::new();
         let mut computed = Vec::new();
         for path in paths {
+            if is_ordered_within_each_copy(&path, window) {
+                placed.push(path);
+                continue;
+            }
             let path = self.pin(self.fit_to_evaluate(path, window.exprs()));
             if may_cut && let Some(piecewise) = self.piecewise_window(&path, window, largest_share, width) {
                 computed.push(piecewise);
@@ -141,6 +145,12 @@ impl Planner<'_> {
         self.filter(input.then(Operator::Window(local), input_rows, cost), &is_wanted, rows / input_rows)
             .made_by(Rule::PartialRanking)
     }
+}
+
+/// Whether a window goes by the row ids of a replicated table. Those mean nothing elsewhere, so each copy computes its own.
+fn is_ordered_within_each_copy(path: &Path, window: &Window) -> bool {
+    let is_row_id = |key: &SortKey| key.expr.as_column().is_some_and(|it| path.resident_row_ids.contains(&it.id));
+    path.locus.sites == Sites::Replicated && window.order_by.iter().any(is_row_id)
 }
 
 fn partition_top_n_for(window: &Window, last_rank: Option<i64>) -> Option<PartitionTopN> {

@@ -14,11 +14,15 @@ use plan::Columns;
 use plan::logical::{CteId, Logical};
 
 use super::{contains, ctes, map_inputs, prune};
-use crate::scalar::{ids, rename};
+use crate::scalar::{ids, only_if, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
 
-pub fn lower(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
+pub fn lower(mut node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
+    if matches!(node, Logical::GroupingSets { .. }) {
+        // Each set may get a copy of the aggregates, and all must see the same values.
+        compute_arguments_first(&mut node, Expr::is_volatile, columns);
+    }
     match map_inputs(node, |input| lower(input, columns, rules)) {
         Logical::Aggregate { input, keys, aggregates } => group(*input, keys, aggregates, columns, rules),
         Logical::GroupingSets { input, keys, sets, set_number, aggregates } => {
@@ -26,6 +30,23 @@ pub fn lower(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
         }
         other => other,
     }
+}
+
+/// If the node is a grouping, computes beneath it those of its aggregates' arguments that pass a test.
+pub fn compute_arguments_first(node: &mut Logical, test: fn(&Expr) -> bool, columns: &mut Columns) {
+    let (Logical::Aggregate { input, aggregates, .. } | Logical::GroupingSets { input, aggregates, .. }) = node else {
+        return;
+    };
+    let mut computed = Vec::new();
+    for (_, aggregate) in aggregates {
+        // The binder has given a volatile FILTER a column.
+        let filter = aggregate.filter.as_ref().unwrap_or(&Expr::TRUE);
+        for argument in aggregate.args.iter_mut().filter(|argument| test(argument)) {
+            let column = columns.add("argument", argument.ty());
+            computed.push((column, only_if(filter, std::mem::replace(argument, column.into()))));
+        }
+    }
+    **input = input.take().extend(computed);
 }
 
 /// Decomposable aggregates, split in two.

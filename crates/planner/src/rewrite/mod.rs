@@ -17,33 +17,42 @@ mod sums;
 mod updates;
 
 use expr::{Column, Context, Expr};
-use model::Rule;
+use model::{Result, Rule};
 use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
-pub use aggregates::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
+pub use aggregates::{
+    Combination, bitmap_word, combine, compute_arguments_first, expand_postponed, is_postponed, may_be_single_stage,
+};
 pub use outer_joins::full_to_left;
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
 pub use updates::carry_only_changes;
 
+use crate::census::{Census, Licence};
 use crate::scalar::{ColumnSet, ids, substitute};
 use crate::subquery_joins::is_subquery;
 
-pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
+pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
     let rules = &context.rules;
+    let mut census = Census::of(&root);
     let root = set_operations::as_joins(root, rules);
     let mut root = sums::without_zeros(root, columns, rules);
+    census.follow("rewriting set operations and sums", Licence::None, &root)?;
     simplify(&mut root, context);
+    census.follow("simplification", Licence::Drop, &root)?;
     let root = sum_offsets::factor(root, columns, rules);
     let root = first_elements::shorten_arrays(root, columns, rules);
     let root = aggregates::lower(root, columns, rules);
     let mut root = ctes::inline(root, columns, rules);
     outer_joins::strengthen(&mut root, Vec::new(), rules);
+    census.follow("rewriting aggregates, CTEs and outer joins", Licence::None, &root)?;
     let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
+    census.follow("pushdown", Licence::Drop, &root)?;
     prune(&mut root, outputs.clone(), rules);
     dependent_keys::eliminate(&mut root, outputs, rules);
-    root
+    census.follow("pruning", Licence::None, &root)?;
+    Ok(root)
 }
 
 pub fn simplify(node: &mut Logical, context: &Context) {

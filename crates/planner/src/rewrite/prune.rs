@@ -6,14 +6,14 @@
 
 use std::collections::HashMap;
 
-use expr::Expr;
-use model::{Rule, Rules};
-use plan::CopyOrigin;
+use expr::{CompareOp, Expr};
+use model::{Rule, Rules, Value};
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
+use plan::{CopyOrigin, WindowCall, WindowFunction};
 
 use super::outer_joins::{equated_columns, is_unique};
 use super::writes;
-use crate::scalar::{ColumnSet, columns_of, ids};
+use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
@@ -30,10 +30,28 @@ fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     exprs.into_iter().any(Expr::runs_even_if_unused)
 }
 
-fn is_grouping(plan: &Logical) -> bool {
+/// Whether PostgreSQL can tell that no two rows agree in all of these columns, as it can after GROUP BY or DISTINCT.
+fn is_distinct_by_clause(plan: &Logical, columns: &ColumnSet) -> bool {
     match plan {
-        Logical::Project { input, .. } => is_grouping(input),
-        _ => matches!(plan, Logical::Aggregate { .. }),
+        Logical::Aggregate { keys, .. } => ids(keys).is_subset(columns),
+        Logical::Project { input, exprs } => {
+            let sources = exprs.iter().filter(|(column, _)| columns.contains(&column.id));
+            is_distinct_by_clause(input, &sources.filter_map(|(_, expr)| Some(expr.as_column()?.id)).collect())
+        }
+        // This is the shape of DISTINCT ON.
+        Logical::Filter { input, predicate }
+            if let Logical::Window { window, .. } = &**input
+                && let [(number, WindowCall { function: WindowFunction::RowNumber, .. })] = &window.calls[..]
+                && as_bound(predicate) == Some((&(*number).into(), CompareOp::LtEq, &Value::Int(1))) =>
+        {
+            window.partition_by.iter().all(|key| key.as_column().is_some_and(|key| columns.contains(&key.id)))
+        }
+        Logical::Join { kind, left, .. } if is_subquery(kind) => is_distinct_by_clause(left, columns),
+        Logical::Filter { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Limit { input, .. } => is_distinct_by_clause(input, columns),
+        _ => false,
     }
 }
 
@@ -49,6 +67,25 @@ struct Pruner<'a> {
 impl Pruner<'_> {
     fn is_kept_unused(&self, expr: &Expr) -> bool {
         expr.runs_even_if_unused() || !self.outer.is_empty() && !expr.columns().is_disjoint(&self.outer)
+    }
+
+    /// Whether a join changes none of the rows and columns that are wanted, and need not be run for its calls.
+    fn may_drop_join(&self, kind: &JoinKind, right: &Logical, condition: &Expr, wanted: &ColumnSet) -> bool {
+        let is_unread = match kind {
+            JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
+            JoinKind::Single | JoinKind::Left => wanted.is_disjoint(&ids(&right.outputs())),
+            _ => false,
+        };
+        if !is_unread || writes(right) {
+            return false;
+        }
+        let equated = || equated_columns(condition, &ids(&right.outputs()));
+        match (is_subquery(kind), right.runs_even_if_unused()) {
+            (true, has_effect) => self.has_subqueries || !has_effect,
+            // PostgreSQL drops such a written join, and with it the calls there.
+            (false, true) => self.has_subqueries && is_distinct_by_clause(right, &equated()),
+            (false, false) => is_unique(right, &equated()) && self.rules.try_fire(Rule::JoinElimination),
+        }
     }
 
     /// `wanted` may also hold columns that the node does not have.
@@ -87,24 +124,7 @@ impl Pruner<'_> {
                 }
             }
             Logical::Join { kind, left, right, condition } => {
-                let changes_nothing = match kind {
-                    JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
-                    JoinKind::Single => wanted.is_disjoint(&ids(&right.outputs())),
-                    JoinKind::Left => {
-                        let rights = ids(&right.outputs());
-                        wanted.is_disjoint(&rights) && is_unique(right, &equated_columns(condition, &rights))
-                    }
-                    _ => false,
-                };
-                // PostgreSQL drops a written join to a grouping, and with it the calls of `nextval` there.
-                let drops_calls = || is_subquery(kind) || is_grouping(right) && !right.has_effect();
-                if changes_nothing
-                    && !writes(right)
-                    && match right.runs_even_if_unused() {
-                        true => self.has_subqueries && drops_calls(),
-                        false => *kind != JoinKind::Left || self.rules.try_fire(Rule::JoinElimination),
-                    }
-                {
+                if self.may_drop_join(kind, right, condition, &wanted) {
                     *node = left.take();
                     return self.prune(node, wanted);
                 }

@@ -93,8 +93,10 @@ impl Pushdown<'_> {
                 for predicate in predicates {
                     let substituted = substitute(predicate.clone(), &exprs);
                     let grows = size(&substituted) > size(&predicate) + GROWTH;
-                    let stays =
-                        grows || substituted.is_volatile() || would_only_compute_twice(&predicate, &exprs, &input);
+                    let read = predicate.columns();
+                    let copies_call =
+                        exprs.iter().any(|(column, it)| read.contains(&column.id) && it.stays_in_its_list());
+                    let stays = grows || copies_call || would_only_compute_twice(&predicate, &exprs, &input);
                     if stays || !self.rules().try_fire(Rule::PredicatePushdown) {
                         above.push(predicate);
                     } else {

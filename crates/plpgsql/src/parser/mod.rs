@@ -8,15 +8,31 @@ mod tokens;
 
 use model::catalog::{Language, Returns, Routine, SignatureType};
 use model::{Result, SqlError, SqlState, Type};
-use sql::NameConflict;
+use sql::{NameConflict, Survey};
 
 use crate::program::{Block, Program, Source, Statement, Step};
+
+const ROW_LOCKS: [&str; 4] = ["for update", "for share", "for no key update", "for key share"];
 
 pub(crate) fn parse(routine: &Routine) -> Result<Program> {
     match routine.language {
         Language::PlPgSql => blocks::program(routine),
         Language::Sql => sql_program(routine),
     }
+}
+
+/// The part of a body's survey that its tokens tell: the names in it, and whether it locks rows.
+pub(crate) fn names_in(body: &str) -> Result<Survey> {
+    let tokens = tokens::Tokens::new(body)?;
+    let mut survey = Survey::default();
+    for position in (0..).take_while(|position| !tokens.word_at(*position).is_empty()) {
+        let locks_rows = ROW_LOCKS.iter().any(|words| tokens.has_at(position, words));
+        // A name with escapes could be any name.
+        survey.has_effect |= locks_rows || tokens.word_at(position).to_ascii_lowercase().starts_with("u&\"");
+        let names = if tokens.word_at(position + 1) == "(" { &mut survey.called } else { &mut survey.named };
+        names.extend(tokens.identifier_at(position));
+    }
+    Ok(survey)
 }
 
 /// A SQL body is a block whose last statement gives the result.

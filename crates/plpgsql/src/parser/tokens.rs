@@ -70,7 +70,7 @@ impl<'a> Tokens<'a> {
         if self.eat(words) { Ok(()) } else { Err(self.unexpected()) }
     }
 
-    fn identifier_at(&self, position: usize) -> Option<String> {
+    pub fn identifier_at(&self, position: usize) -> Option<String> {
         let word = self.word_at(position);
         if let Some(quoted) = word.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             return Some(quoted.replace("\"\"", "\""));

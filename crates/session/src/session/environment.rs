@@ -1,7 +1,9 @@
 //! What the binder may ask of a session.
 
+use std::sync::Arc;
+
 use dispatch::ReadView;
-use model::catalog::{Catalog, Drift, Privileges};
+use model::catalog::{Catalog, Drift, Privileges, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
@@ -80,6 +82,10 @@ impl sql::Environment for Environment<'_> {
 
     fn is_read_only(&self) -> bool {
         self.session.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
+    }
+
+    fn survey(&self, routine: &Arc<Routine>) -> Result<sql::Survey> {
+        self.session.routines.runtime.survey(routine)
     }
 
     fn runs_calls(&self) -> bool {

@@ -1,8 +1,9 @@
 //! JOIN, with ON, USING or NATURAL. A right join is a left join with its sides swapped.
 
-use expr::{Coercion, Column, CompareOp, Expr};
+use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
+use plan::WindowFunction;
 use plan::logical::{JoinKind, Logical};
 
 use super::from::FromItem;
@@ -143,6 +144,16 @@ impl Binder<'_> {
         // An outer join cannot be filtered afterwards, so each subquery is computed beside the side that it asks about.
         let mut about_both = Vec::new();
         for conjunct in with_subqueries {
+            // A volatile value may be the guard of a subquery, which must then come after it.
+            let is_of_pairs = |id: &ColumnId| {
+                let needed =
+                    self.deferred[id].exprs().into_iter().flat_map(|it| self.columns_needed_by(it)).collect_vec();
+                [&left, &right].iter().all(|side| side.outputs().iter().any(|output| needed.contains(&output.id)))
+            };
+            if self.operands_of(&conjunct).iter().any(is_of_pairs) {
+                about_both.push(conjunct);
+                continue;
+            }
             let mut is_placed = true;
             for column in self.deferred_in(&conjunct) {
                 let needed = self.columns_needed_by(&column);
@@ -161,8 +172,29 @@ impl Binder<'_> {
             let lateral = self.filter(right, Expr::all([plain, about_both].concat()))?;
             Ok(left.join(kind, lateral, Expr::TRUE))
         } else {
-            Err(SqlError::unsupported("FULL JOIN on a subquery about both sides"))
+            self.full_join_by_pairs(left, right, Expr::all([plain, about_both].concat()))
         }
+    }
+
+    /// A join's condition cannot hold a value that is computed once for each pair of rows. So both sides are numbered and
+    /// stored, an inner join finds the numbers of the pairs that match, and the full join is made on those.
+    fn full_join_by_pairs(&mut self, left: Logical, right: Logical, condition: Expr) -> Result<Logical> {
+        let mut definitions = Vec::new();
+        let [(left, left_number), (right, right_number)] = [left, right].map(|side| {
+            let (side, number) = self.number_rows(side, WindowFunction::RowNumber, Vec::new(), Vec::new());
+            let (definition, renamed) = side.duplicate(&mut self.columns);
+            let columns = side.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+            let cte = self.columns.add_cte();
+            definitions.push((cte, definition));
+            (Logical::CteScan { cte, columns }, number)
+        });
+        let pairs = self.filter(left.clone().join(JoinKind::Inner, right.clone(), Expr::TRUE), condition)?;
+        let (pairs, numbers) = self.project(pairs, [("left", left_number.clone()), ("right", right_number.clone())])?;
+        let (pairs, renamed) = pairs.duplicate(&mut self.columns);
+        let is_pair_of = |side: usize, number| expr::compare(CompareOp::Eq, renamed[&numbers[side].id].into(), number);
+        let left = left.join(JoinKind::Left, pairs, is_pair_of(0, left_number)?);
+        let joined = left.join(JoinKind::Full, right, is_pair_of(1, right_number)?);
+        Ok(definitions.into_iter().rfold(joined, |body, (cte, definition)| body.after(cte, definition)))
     }
 }
 
@@ -198,7 +230,8 @@ impl Presence {
             Logical::Join { kind, right, .. } => {
                 self.add_beneath(right, outer_joins - usize::from(matches!(kind, JoinKind::Left | JoinKind::Full)))
             }
-            Logical::Filter { input, .. } => self.add_beneath(input, outer_joins),
+            Logical::Filter { input, .. } | Logical::With { body: input, .. } => self.add_beneath(input, outer_joins),
+            Logical::CteScan { .. } => Err(SqlError::unsupported("a whole row from beneath this kind of FULL JOIN")),
             Logical::Project { input, exprs } => {
                 exprs.push((self.marker, self.marker.into()));
                 self.add_beneath(input, outer_joins)

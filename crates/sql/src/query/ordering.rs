@@ -1,7 +1,7 @@
 //! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
 
 use expr::system::FunctionId;
-use expr::{CompareOp, Expr, SortKey};
+use expr::{Column, CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
@@ -9,7 +9,7 @@ use plan::{Frame, Window, WindowCall, WindowFunction};
 use super::Rows;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
-use crate::scalar::{comparable, is_null};
+use crate::scalar::{comparable, is_null, not};
 use crate::scope::Clause;
 use crate::set_functions::Set;
 use crate::syntax::ast::{self, Ordering};
@@ -85,15 +85,12 @@ impl Targets {
     }
 }
 
-/// Has a limit keep the rows that it would skip, since PostgreSQL computes their outputs too. Returns how many they are.
-fn take_offset(plan: &mut Logical) -> u64 {
-    match plan {
-        Logical::Limit { offset, limit, .. } if *limit != Some(0) => {
-            *limit = limit.map(|limit| limit.saturating_add(*offset));
-            std::mem::take(offset)
-        }
-        _ => 0,
-    }
+/// The rows that an OFFSET has yet to drop. They are kept for a while, since PostgreSQL computes their outputs too.
+#[derive(Clone, Copy)]
+enum Skipped {
+    First(u64),
+    /// Those for which this column is false.
+    Unless(Column),
 }
 
 fn is_interpreted(output: &Expr) -> bool {
@@ -105,7 +102,7 @@ fn is_interpreted(output: &Expr) -> bool {
 }
 
 impl Binder<'_> {
-    /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
+    /// The ORDER BY of an aggregate, in which numbers and names do not mean outputs.
     pub fn sort_keys(&mut self, keys: &[ast::OrderKey]) -> Result<Vec<SortKey>> {
         let bind = |&ast::OrderKey { ref expr, descending, nulls_first }| {
             Ok(SortKey { expr: comparable(self.scalar(expr)?)?, descending, nulls_first })
@@ -227,7 +224,7 @@ impl Binder<'_> {
             }
         }
         if postponed.is_empty() {
-            return self.deliver_at_once(plan, targets, ordering);
+            return Ok(self.deliver_at_once(plan, targets, ordering, false)?.0);
         }
         // The columns that they read go along as further outputs.
         let late = self.late_operands(postponed.iter().map(|(_, expr)| expr), &targets.exprs);
@@ -238,7 +235,8 @@ impl Binder<'_> {
         let outputs = targets.names.len();
         targets.names.resize(targets.exprs.len() + read.len(), "?column?".to_owned());
         targets.exprs.extend(read.iter().map(|column| Expr::Column(*column)));
-        let mut rows = self.deliver_at_once(plan, targets, ordering)?;
+        let keeps_skipped = all_come_last && ordering.offset.is_some();
+        let (mut rows, skipped) = self.deliver_at_once(plan, targets, ordering, keeps_skipped)?;
         let carried = rows.outputs.split_off(rows.outputs.len() - read.len());
         rows.outputs.truncate(outputs);
         let mut carrier =
@@ -246,23 +244,33 @@ impl Binder<'_> {
         for (_, operand) in self.deferred.iter_mut().filter(|(id, _)| late.contains(id)) {
             operand.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier));
         }
-        let skipped = if all_come_last && ordering.offset.is_some() { take_offset(&mut rows.plan) } else { 0 };
         for (target, mut expr) in postponed {
             expr.replace(&mut carrier);
             rows.outputs[target].1 = expr;
         }
         // A literal that has no type yet may still get one from an INSERT or a UNION.
         let typed: Vec<_> = rows.outputs.iter_mut().filter(|(_, output)| output.ty() != Type::Unknown).collect();
-        let (plan, columns) =
-            self.project(rows.plan, typed.iter().map(|(name, output)| (name.as_str(), output.clone())))?;
+        let flag =
+            if let Skipped::Unless(is_returned) = skipped { Some(("returned", is_returned.into())) } else { None };
+        let computed = typed.iter().map(|(name, output)| (name.as_str(), output.clone())).chain(flag);
+        let (plan, columns) = self.project(rows.plan, computed)?;
         typed.into_iter().zip(columns).for_each(|((_, output), column)| *output = column.into());
         // This also keeps an outer filter from taking rows away between the limit and the calls.
-        let is_cut = skipped > 0 || all_come_last && ordering.limit.is_some();
-        let plan = if is_cut { Logical::Limit { input: Box::new(plan), offset: skipped, limit: None } } else { plan };
+        let plan = match skipped {
+            Skipped::Unless(is_returned) => plan.fenced().filter(is_returned.into()),
+            Skipped::First(0) if !all_come_last || ordering.limit.is_none() => plan,
+            Skipped::First(offset) => Logical::Limit { input: Box::new(plan), offset, limit: None },
+        };
         Ok(Rows { plan, outputs: rows.outputs })
     }
 
-    fn deliver_at_once(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {
+    fn deliver_at_once(
+        &mut self,
+        plan: Logical,
+        targets: Targets,
+        ordering: &Ordering,
+        keeps_skipped: bool,
+    ) -> Result<(Rows, Skipped)> {
         let Targets { mut exprs, names, order_by, distinct } = targets;
         let typed: Vec<_> = (0..exprs.len()).filter(|target| exprs[*target].ty() != Type::Unknown).collect();
         let name = |target: usize| names.get(target).map_or("?column?", String::as_str);
@@ -279,7 +287,8 @@ impl Binder<'_> {
             plan = self.distinct_on(plan, &exprs, &on, &order_by)?;
         }
         let keys = order_by.iter().map(|key| key.sort_key(&exprs)).collect();
-        Ok(Rows { plan: self.sort_and_limit(plan, keys, ordering)?, outputs: names.into_iter().zip(exprs).collect() })
+        let (plan, skipped) = self.sort_and_limit(plan, keys, ordering, keeps_skipped)?;
+        Ok((Rows { plan, outputs: names.into_iter().zip(exprs).collect() }, skipped))
     }
 
     fn distinct_on(&mut self, plan: Logical, exprs: &[Expr], on: &[usize], order_by: &[TargetKey]) -> Result<Logical> {
@@ -313,7 +322,13 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    fn sort_and_limit(&mut self, plan: Logical, keys: Vec<SortKey>, ordering: &Ordering) -> Result<Logical> {
+    fn sort_and_limit(
+        &mut self,
+        plan: Logical,
+        keys: Vec<SortKey>,
+        ordering: &Ordering,
+        keeps_skipped: bool,
+    ) -> Result<(Logical, Skipped)> {
         let mut count = |clause, count: Option<&ast::Expr>| {
             count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
         };
@@ -330,9 +345,15 @@ impl Binder<'_> {
         let sorted =
             |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
         match (known_offset, known_limit) {
-            (Some(None), Some(None)) => Ok(sorted(plan)),
+            (Some(None), Some(None)) => Ok((sorted(plan), Skipped::First(0))),
             (Some(offset), Some(limit)) if !ordering.with_ties || limit == Some(0) => {
-                Ok(Logical::Limit { input: Box::new(sorted(plan)), offset: offset.unwrap_or(0), limit })
+                let offset = offset.unwrap_or(0);
+                let kept = if keeps_skipped && limit != Some(0) { offset } else { 0 };
+                let limit = limit.map(|limit| limit.saturating_add(kept));
+                Ok((
+                    Logical::Limit { input: Box::new(sorted(plan)), offset: offset - kept, limit },
+                    Skipped::First(kept),
+                ))
             }
             // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
             _ => {
@@ -345,18 +366,30 @@ impl Binder<'_> {
                 };
                 let is_within =
                     expr::compare(CompareOp::LtEq, expr::call("-", vec![place, offset.clone()])?, limit.clone())?;
-                if known_offset.is_some() && known_limit.is_some() {
-                    let is_past_offset = expr::compare(CompareOp::Gt, number, offset)?;
-                    let is_kept = Expr::And(vec![is_past_offset, Expr::Or(vec![is_null(limit), is_within])]);
-                    return Ok(sorted(self.filter(plan, is_kept)?));
+                let are_known = known_offset.is_some() && known_limit.is_some();
+                let counted =
+                    if are_known { number.clone() } else { Expr::Coalesce(vec![number.clone(), Expr::bigint(0)]) };
+                let is_past_offset = expr::compare(CompareOp::Gt, counted, offset)?;
+                let mut is_computed = is_past_offset.clone();
+                if keeps_skipped {
+                    let wants_rows = expr::compare(CompareOp::Gt, limit.clone(), Expr::bigint(0))?;
+                    let is_read = Expr::And(vec![not(is_null(number)), Expr::Coalesce(vec![wants_rows, Expr::TRUE])]);
+                    is_computed = Expr::Or(vec![is_computed, is_read]);
                 }
-                // A bad count is an error even if there are no rows. So there is always a row without a number,
-                // which is dropped only after both counts have been evaluated for it.
-                let plan = self.with_row_of_nulls(&plan);
-                let is_past_offset =
-                    expr::compare(CompareOp::Gt, Expr::Coalesce(vec![number, Expr::bigint(0)]), offset)?;
-                let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_past_offset)];
-                Ok(sorted(self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?))
+                let plan = if are_known {
+                    self.filter(plan, Expr::And(vec![is_computed, Expr::Or(vec![is_null(limit), is_within])]))?
+                } else {
+                    // A bad count is an error even if there are no rows. So there is always a row without a number,
+                    // which is dropped only after both counts have been evaluated for it.
+                    let plan = self.with_row_of_nulls(&plan);
+                    let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_computed)];
+                    self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?
+                };
+                if !keeps_skipped {
+                    return Ok((sorted(plan), Skipped::First(0)));
+                }
+                let is_returned = self.columns.add("returned", Type::Bool);
+                Ok((sorted(plan.extend(vec![(is_returned, is_past_offset)])), Skipped::Unless(is_returned)))
             }
         }
     }

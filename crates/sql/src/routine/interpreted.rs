@@ -4,39 +4,30 @@
 //! [`crate::invocation`] tells, and may run any statement. Any other is made for each row, on the coordinator, and may
 //! only evaluate expressions.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use expr::system::{FunctionId, SystemFunction};
 use expr::{Column, Expr};
-use model::catalog::{Distribution, Language, QualifiedName, Relation, Returns, Routine, Volatility};
-use model::{LockMode, ObjectId, Result, SqlError, Type, Value};
+use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
+use model::{ObjectId, Result, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 
-use super::earlier_effects::uses_session_state;
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
-use crate::scope::Clause;
 use crate::syntax::Command;
 
-/// The first words of the statements that do more than compute, read or raise.
-const STATEMENTS_WITH_EFFECTS: &str = "alter analyze call close cluster comment commit copy create deallocate \
-    delete discard do drop execute fetch grant insert listen lock merge notify open perform prepare \
-    reassign refresh reindex reset revoke rollback set truncate unlisten update vacuum";
-
-/// The levels of RAISE that let a function go on.
-const NOTICE_LEVELS: [&str; 5] = ["debug", "log", "info", "notice", "warning"];
-
-fn system_call(id: FunctionId, name: &str, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
-    Expr::SystemFunctionCall { function: Box::new(SystemFunction { id, name: name.to_owned(), is_volatile }), args, ty }
+fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
+    let is_declared_volatile = routine.volatility == Volatility::Volatile;
+    let function = SystemFunction { is_declared_volatile, ..SystemFunction::new(id, &routine.name.name, is_volatile) };
+    Expr::SystemFunctionCall { function: Box::new(function), args, ty }
 }
 
 fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
     let args = vec![text(error.state.as_str()), text(&error.message)];
-    system_call(FunctionId::FAILURE, &routine.name.name, routine.volatility == Volatility::Volatile, args, ty)
+    system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
 }
 
 fn for_each_row(Call { callee, arguments, .. }: Call, is_volatile: bool) -> Expr {
@@ -45,7 +36,7 @@ fn for_each_row(Call { callee, arguments, .. }: Call, is_volatile: bool) -> Expr
     let letters = Expr::bigint(callee.letters as i64);
     let args =
         [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters].into_iter().chain(arguments).collect();
-    system_call(FunctionId::ROUTINE, &routine.name.name, is_volatile, args, callee.columns[0].1)
+    system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1)
 }
 
 fn needs_constant_arguments(call: &Call) -> SqlError {
@@ -65,68 +56,10 @@ impl Binder<'_> {
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {
-                let is_volatile = self.may_draw(&call.callee.routine);
+                let is_volatile = self.may_draw(&call.callee.routine)?;
                 for_each_row(call, is_volatile)
             }
         })
-    }
-
-    /// Whether it may show how often a function is called for the same arguments.
-    ///
-    /// VOLATILE is the default, so most such functions only compute. In a correlated subquery, believing them would have
-    /// every pair of an outer and an inner row interpreted. So in a subquery the words of the body are looked at, and
-    /// those of each routine that it may call.
-    fn may_draw(&self, routine: &Routine) -> bool {
-        if routine.volatility != Volatility::Volatile {
-            return false;
-        }
-        let is_in_subquery = self.levels.iter().rev().skip(1).any(|level| level.clause != Clause::From);
-        if !is_in_subquery {
-            return true;
-        }
-        // One that may raise an error is called for just PostgreSQL's rows, unless that would have the statement refused.
-        let errors_count = !self.chooses_replicated_rows();
-        let mut words = HashSet::new();
-        let mut pending = vec![routine];
-        while let Some(routine) = pending.pop() {
-            let body = routine.body.to_lowercase();
-            let is_in_word = |it: char| it.is_alphanumeric() || it == '_' || it == '$';
-            let own: Vec<_> = body.split(|it| !is_in_word(it)).filter(|word| !word.is_empty()).collect();
-            let notifies = own.windows(2).any(|pair| pair[0] == "raise" && NOTICE_LEVELS.contains(&pair[1]));
-            let raises = own.iter().any(|word| matches!(*word, "raise" | "assert"));
-            // A quoted name could be any name.
-            if notifies || raises && errors_count || body.contains('"') {
-                return true;
-            }
-            for word in own.into_iter().filter(|word| words.insert((*word).to_owned())) {
-                if self.may_name_volatile(word) {
-                    return true;
-                }
-                pending.extend(self.catalog.routines_named(word).map(Arc::as_ref));
-            }
-        }
-        // A view that reads no table is only a list of expressions.
-        let is_named = |relation: &Relation| words.contains(&relation.name().name);
-        self.catalog.relations().any(|relation| matches!(relation, Relation::View(_)) && is_named(relation))
-    }
-
-    /// Whether this is inside the WHERE of a statement that changes a replicated table's rows.
-    fn chooses_replicated_rows(&self) -> bool {
-        let is_replicated =
-            |id| self.catalog.root_table(id).is_some_and(|it| it.distribution == Distribution::Replicated);
-        self.levels.iter().rev().skip(1).any(|level| level.clause == Clause::Where)
-            && self.locks.iter().any(|(id, mode)| *mode == LockMode::Modify && is_replicated(*id))
-    }
-
-    /// Whether a word may name an effect, a volatile built-in function, or a volatile routine whose defaults could call one.
-    fn may_name_volatile(&self, word: &str) -> bool {
-        let system = self.environment.context().system.as_ref();
-        let has_default = |routine: &Routine| routine.parameters.iter().any(|it| it.default.is_some());
-        STATEMENTS_WITH_EFFECTS.split_whitespace().any(|statement| statement == word)
-            || uses_session_state(word)
-            || Expr::Call { name: word.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
-            || system.is_some_and(|system| system.overloads(word).iter().any(|(_, it)| it.is_volatile))
-            || self.catalog.routines_named(word).any(|it| it.volatility == Volatility::Volatile && has_default(it))
     }
 
     /// A call in the select list of a function that returns a set.

@@ -8,6 +8,7 @@ mod inline;
 mod interpreted;
 mod lookup;
 mod once;
+mod volatility;
 
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;

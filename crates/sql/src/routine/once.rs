@@ -21,7 +21,7 @@ pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
             calls_in_body(query, catalog)
         }
         Command::Call(call) => {
-            let mut search = Search { catalog, found: Names::new() };
+            let mut search = Search::new(catalog);
             call.args.iter().for_each(|arg| search.expr(arg));
             search.found
         }
@@ -32,18 +32,30 @@ pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
 
 /// The same for a query that is itself run once.
 pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> Names {
-    let mut search = Search { catalog, found: Names::new() };
+    let mut search = Search::new(catalog);
     search.query(query);
     search.found
+}
+
+/// The names themselves, without their schemas, of the calls in that query's expressions.
+pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> HashSet<&'a str> {
+    let mut search = Search::new(catalog);
+    search.query(query);
+    search.names
 }
 
 struct Search<'a> {
     catalog: &'a Catalog,
     found: Names,
+    names: HashSet<&'a str>,
 }
 
-impl Search<'_> {
-    fn query(&mut self, query: &Query) {
+impl<'a> Search<'a> {
+    fn new(catalog: &'a Catalog) -> Self {
+        Self { catalog, found: Names::new(), names: HashSet::new() }
+    }
+
+    fn query(&mut self, query: &'a Query) {
         if query.ordering.limit.is_some() {
             return;
         }
@@ -68,9 +80,12 @@ impl Search<'_> {
         }
     }
 
-    fn expr(&mut self, expr: &Expr) {
+    fn expr(&mut self, expr: &'a Expr) {
         match expr {
-            Expr::Call(call) if call.filter.is_none() => _ = self.found.insert(call.name.as_ptr()),
+            Expr::Call(call) if call.filter.is_none() => {
+                self.found.insert(call.name.as_ptr());
+                self.names.extend(call.name.rsplit('.').next());
+            }
             Expr::Subquery(query) => self.query(query),
             _ => {}
         }

@@ -3,6 +3,8 @@
 //! Two rows that are both written out are compared field by field, so a NULL may leave the answer unknown. Any other row is a
 //! [record](super::record), in which NULL equals NULL.
 
+use std::collections::HashSet;
+
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
@@ -122,23 +124,23 @@ impl Binder<'_> {
         let value = self.row(value)?;
         let low = self.row(low)?;
         let high = self.row(high)?;
-        let mut within = |low: &[Expr], high: &[Expr]| {
+        let within = |binder: &mut Self, low: &[Expr], high: &[Expr]| {
             let mut against = |op, bound: &[Expr]| {
-                let value = self.copy_of_row(&value)?;
-                let bound = self.copy_of_row(bound)?;
-                self.compare_rows(op, value, bound)
+                let value = binder.repetition_of(&value)?;
+                let bound = binder.repetition_of(bound)?;
+                binder.compare_rows(op, value, bound)
             };
-            Ok::<_, SqlError>(match negated {
+            let test = match negated {
                 false => Expr::And(vec![against(CompareOp::GtEq, low)?, against(CompareOp::LtEq, high)?]),
                 true => Expr::Or(vec![against(CompareOp::Lt, low)?, against(CompareOp::Gt, high)?]),
-            })
+            };
+            Ok::<_, SqlError>(binder.guard_branches(test))
         };
-        let forwards = within(&low, &high)?;
-        let test = match (symmetric, negated) {
-            (false, _) => forwards,
-            (true, false) => Expr::Or(vec![forwards, within(&high, &low)?]),
-            (true, true) => Expr::And(vec![forwards, within(&high, &low)?]),
-        };
+        let mut test = within(self, &low, &high)?;
+        if symmetric {
+            let both = vec![test, within(self, &high, &low)?];
+            test = self.guard_branches(if negated { Expr::And(both) } else { Expr::Or(both) });
+        }
         self.record_unused(value.iter().chain(&low).chain(&high));
         Ok(test)
     }
@@ -147,17 +149,40 @@ impl Binder<'_> {
         if row_fields(value).is_none() {
             let value = self.scalar(value)?;
             let items = expr::items_of_in(value.ty(), self.scalars(items)?)?;
-            return self.in_list(value, items);
+            let is_volatile = value.is_volatile() || self.waits_for(&value, Expr::is_volatile);
+            return if is_volatile { self.in_list_with_draws(value, items) } else { self.in_list(value, items) };
         }
         let value = self.row(value)?;
         let equal = |item| {
-            let value = self.copy_of_row(&value)?;
+            let value = self.repetition_of(&value)?;
             let item = self.row(item)?;
             self.compare_rows(CompareOp::Eq, value, item)
         };
         let tests = items.iter().map(equal).try_collect()?;
         self.record_unused(&value);
-        Ok(any(tests))
+        Ok(self.guard_branches(any(tests)))
+    }
+
+    /// PostgreSQL computes the value once for all the items that use no column of their own query, if there are several.
+    /// Then it computes it again for each other item, until one is equal.
+    fn in_list_with_draws(&mut self, value: Expr, mut items: Vec<Expr>) -> Result<Expr> {
+        let outer_sources = self.levels.iter().rev().skip(1).flat_map(|level| &level.sources);
+        let outer: HashSet<_> = outer_sources.flat_map(|source| &source.fields).map(|field| field.column.id).collect();
+        let is_fixed = |item: &Expr| {
+            self.columns_needed_by(item).iter().all(|id| outer.contains(id) || self.deferred.contains_key(id))
+        };
+        let are_listed = items.iter().filter(|item| is_fixed(item)).count() > 1;
+        let listed: Vec<_> = items.extract_if(.., |item| are_listed && is_fixed(item)).collect();
+        let mut tests = Vec::new();
+        if are_listed {
+            let value = self.repetition_of(std::slice::from_ref(&value))?.remove(0);
+            tests.push(self.in_list(value, listed)?);
+        }
+        for item in items {
+            let value = self.repetition_of(std::slice::from_ref(&value))?.remove(0);
+            tests.push(expr::compare(CompareOp::Eq, value, item)?);
+        }
+        Ok(self.guard_branches(any(tests)))
     }
 
     /// The constants make a list, and each other item an equality, which the planner can join on.
@@ -246,8 +271,8 @@ impl Binder<'_> {
     /// Whether two periods, each given by its ends or by its start and length, share a moment.
     pub(super) fn overlaps(&mut self, left: [&ast::Expr; 2], right: [&ast::Expr; 2]) -> Result<Expr> {
         let mut period = |[start, end]: [&ast::Expr; 2]| {
-            let start = self.scalar(start)?;
-            let end = self.scalar(end)?;
+            let start = self.scalar(start).map(|start| self.evaluated_once(start))?;
+            let end = self.scalar(end).map(|end| self.evaluated_once(end))?;
             let end = if end.ty() == Type::Interval { expr::call("+", vec![self.copy_of(&start)?, end])? } else { end };
             // As in PostgreSQL, a period with one NULL end starts at the other.
             let ends = [start, end];

@@ -129,7 +129,10 @@ impl Binder<'_> {
             Clause::Check => "CHECK",
             _ => clause.name(),
         };
-        self.in_clause(clause, |binder| binder.boolean(construct, expr))
+        self.level().condition = Some(std::ptr::from_ref(expr));
+        let bound = self.in_clause(clause, |binder| binder.boolean(construct, expr));
+        self.level().condition = None;
+        bound
     }
 
     fn boolean(&mut self, construct: &str, expr: &ast::Expr) -> Result<Expr> {
@@ -164,6 +167,9 @@ impl Binder<'_> {
             Node::Collate(operand, collation) => self.collate(operand, collation),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
+            Node::And(operands) if self.level().condition == Some(std::ptr::from_ref(node)) => {
+                self.booleans("AND", operands).map(|parts| self.guard_conjuncts(parts))
+            }
             Node::And(operands) => self.booleans("AND", operands).map(|parts| self.guard_branches(Expr::And(parts))),
             Node::Or(operands) => self.booleans("OR", operands).map(|parts| self.guard_branches(Expr::Or(parts))),
             Node::Not(operand) => self.boolean("NOT", operand).map(not),

@@ -216,9 +216,11 @@ impl Binder<'_> {
         }
         let defined = self.in_clause(Clause::WindowDefinition, |binder| {
             let window = window?;
-            let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
-            let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
-            let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
+            let partition_by = window.partition_by.iter().map(|key| binder.window_key(key)).collect::<Result<_>>()?;
+            let sort_key = |&ast::OrderKey { ref expr, descending, nulls_first }| {
+                Ok(SortKey { expr: binder.window_key(expr)?, descending, nulls_first })
+            };
+            let mut order_by = window.order_by.iter().map(sort_key).collect::<Result<Vec<_>>>()?;
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
         });
@@ -226,6 +228,21 @@ impl Binder<'_> {
             self.level().window_error.get_or_insert(error);
             Over::default()
         }))
+    }
+
+    /// A volatile key has one value for each row, in all the windows and frames of its query that spell it alike.
+    fn window_key(&mut self, key: &ast::Expr) -> Result<Expr> {
+        let mut value = comparable(self.scalar(key)?)?;
+        if value.is_volatile() || self.waits_for(&value, Expr::is_volatile) {
+            let earlier =
+                self.level().volatile_window_keys.iter().find(|(other, _)| other == key).map(|it| it.1.clone());
+            value = earlier.unwrap_or_else(|| {
+                let value = self.evaluated_once(value);
+                self.level().volatile_window_keys.push((key.clone(), value.clone()));
+                value
+            });
+        }
+        Ok(expr::key_of(value))
     }
 
     fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {

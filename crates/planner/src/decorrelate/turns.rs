@@ -1,0 +1,155 @@
+//! Has a correlated subquery make its calls for one outer row after another, if those rows have an order.
+//!
+//! A domain has no order. So each outer row is first given its *turn*, a `row_number() OVER ()` that
+//! [`crate::written_order`] then serves as it does any other. The subquery is made to read the turn, which so becomes a
+//! column of its domain, and the rows are sorted by it beneath each node whose calls show their order.
+//!
+//! A subquery inside the subquery has the turns of both. It goes first by the outer one.
+
+use std::collections::HashMap;
+
+use expr::{Column, ColumnId, Expr, SortKey};
+use itertools::Itertools;
+use plan::logical::{JoinKind, Logical};
+use plan::{Columns, RowOrder, RowOrders};
+
+use super::postpone::expose_order;
+use super::volatile::{add_row_number, is_drawn_for_each_row};
+use super::{Decorrelator, Outer};
+use crate::rewrite::{compute_arguments_first, contains};
+use crate::scalar::is_swayed_by_order;
+use crate::subquery_joins::{correlated_columns, is_subquery};
+
+/// The columns that hold turns, each with the depth of its subquery.
+#[derive(Default)]
+pub struct Turns(HashMap<ColumnId, usize>);
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    /// How many right sides of joins enclose the node.
+    depth: usize,
+    /// Whether a subquery here will be moved above a limit. Only the rows that pass that are then given turns.
+    is_limited: bool,
+}
+
+impl Turns {
+    pub fn assign(root: &mut Logical, columns: &mut Columns) -> Turns {
+        let mut turns = Turns::default();
+        if root.runs_even_if_unused() {
+            turns.assign_within(root, Place::default(), &RowOrders::within(root), columns);
+        }
+        turns
+    }
+
+    fn assign_within(&mut self, node: &mut Logical, place: Place, orders: &RowOrders, columns: &mut Columns) {
+        let is_limited = match node {
+            Logical::Limit { limit, .. } => limit.is_some(),
+            Logical::Project { .. } | Logical::Sort { .. } => place.is_limited,
+            Logical::Join { kind, .. } => place.is_limited && is_subquery(kind),
+            _ => false,
+        };
+        let Place { depth, .. } = place;
+        let Logical::Join { kind, left, right, .. } = node else {
+            let place = Place { depth, is_limited };
+            return node.inputs_mut().into_iter().for_each(|input| self.assign_within(input, place, orders, columns));
+        };
+        self.assign_within(left, Place { depth, is_limited }, orders, columns);
+        self.assign_within(right, Place { depth: depth + 1, is_limited: false }, orders, columns);
+        // A series beside a LATERAL item may be endless, and so cannot be numbered.
+        let least_order = if is_subquery(kind) { RowOrder::Positional } else { RowOrder::Written };
+        if !is_limited
+            && needs_turns(right)
+            && orders.of(left) >= least_order
+            && !correlated_columns(left, right).is_empty()
+        {
+            let turn = add_row_number(left, Vec::new(), columns);
+            self.0.insert(turn.id, depth);
+            correlate(right, &[turn], columns);
+        }
+    }
+
+    /// For subqueries that have been moved above a limit, and are to be joined to its rows, which have this order.
+    pub(super) fn assign_after_limit<'p>(
+        &mut self,
+        rows: &mut Logical,
+        order: &[SortKey],
+        subqueries: impl Iterator<Item = &'p mut Logical>,
+        columns: &mut Columns,
+    ) {
+        for subquery in subqueries.filter(|subquery| needs_turns(subquery)) {
+            let mut depth = usize::MAX;
+            subquery.visit(&mut |node| {
+                let inner = node.new_columns().into_iter().filter_map(|column| self.0.get(&column.id));
+                depth = inner.fold(depth, |depth, inner| depth.min(inner.saturating_sub(1)));
+            });
+            let turn = add_row_number(rows, order.to_vec(), columns);
+            self.0.insert(turn.id, depth);
+            correlate(subquery, &[turn], columns);
+        }
+    }
+
+    /// Those of these columns that are turns, outermost first.
+    pub(super) fn among(&self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().copied().filter(|it| self.0.contains_key(&it.id)).sorted_by_key(|it| self.0[&it.id]).collect()
+    }
+
+    pub(super) fn note_copy(&mut self, original: ColumnId, copy: Column) {
+        if let Some(depth) = self.0.get(&original).copied() {
+            self.0.insert(copy.id, depth);
+        }
+    }
+}
+
+/// Whether a subquery makes calls for each outer row that show the order of those rows.
+fn needs_turns(subquery: &Logical) -> bool {
+    if !contains(subquery, &|node| node.exprs().into_iter().any(is_swayed_by_order)) {
+        return false;
+    }
+    let outer = Outer { columns: subquery.free_columns(), guard: Expr::TRUE, is_exact: false };
+    !outer.columns.is_empty() && is_drawn_for_each_row(subquery, &outer)
+}
+
+/// Has a subquery read these outer columns. Pruning keeps such a column of a volatile subquery, though nothing uses it.
+fn correlate(subquery: &mut Logical, turns: &[Column], columns: &mut Columns) {
+    *subquery = subquery.take().extend(turns.iter().map(|turn| (columns.add_like(*turn), (*turn).into())).collect());
+}
+
+/// If a node's calls show their order, returns the keys of the sort beneath it, whose columns its input now outputs.
+///
+/// An aggregate or a join takes its rows in no order, so its calls are first moved into a projection or a filter.
+pub(super) fn order_of_calls(node: &mut Logical, columns: &mut Columns) -> Option<Vec<SortKey>> {
+    compute_arguments_first(node, is_swayed_by_order, columns);
+    if let Logical::Join { kind: JoinKind::Inner, condition, .. } = node
+        && is_swayed_by_order(condition)
+    {
+        let (late, early) = condition.clone().into_conjuncts().into_iter().partition(is_swayed_by_order);
+        *condition = Expr::all(early);
+        *node = node.take().filter(Expr::all(late));
+    }
+    let is_swayed = node.exprs().into_iter().any(is_swayed_by_order);
+    match node {
+        Logical::Project { input, .. } | Logical::Filter { input, .. } if is_swayed => Some(expose_order(input)),
+        _ => None,
+    }
+}
+
+impl Decorrelator<'_> {
+    /// Gives the turns in a domain to a subquery that is joined to the rows which carry it, if that draws for each row.
+    pub(super) fn hand_turns_to(&mut self, subquery: &mut Logical, rows: &Logical, carried: &[Column]) {
+        if needs_turns(subquery) && !correlated_columns(rows, subquery).is_empty() {
+            correlate(subquery, &self.turns.among(carried), self.columns);
+        }
+    }
+
+    /// Sorts the input of a node that a domain has been pushed through: by the turns, and then as it was sorted before.
+    pub(super) fn sort_for_calls(&self, input: &mut Logical, carried: &[Column], own_order: Vec<SortKey>) {
+        let ascending = |turn: Column| SortKey { expr: turn.into(), descending: false, nulls_first: false };
+        // Rows that have no order must still make their calls one row after another.
+        let turns = self.turns.among(carried);
+        let rows = if turns.is_empty() && !own_order.is_empty() { carried.to_vec() } else { turns };
+        let keys = rows.into_iter().map(ascending).chain(own_order).collect_vec();
+        if !keys.is_empty() {
+            *input = Logical::Sort { input: Box::new(input.take()), keys };
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Finds the interpreted functions that only compute, whatever they are declared to be.
+//!
+//! VOLATILE is the default, so most such functions do no more. In a correlated subquery, believing them would have every
+//! pair of an outer and an inner row interpreted. So there the [`Survey`] of the body decides, with that of each routine
+//! that it may call. Names are not resolved: each stands for all that have it, in any schema.
+
+use std::sync::Arc;
+
+use expr::Expr;
+use model::catalog::{Distribution, Relation, Routine, Volatility};
+use model::{LockMode, Result, SqlState, Type};
+
+use super::earlier_effects::uses_session_state;
+use super::once::names_called_once;
+use crate::binder::Binder;
+use crate::environment::Survey;
+use crate::scope::Clause;
+use crate::syntax::ast;
+
+impl Binder<'_> {
+    /// Whether it may show how often a function is called for the same arguments.
+    pub(super) fn may_draw(&self, routine: &Arc<Routine>) -> Result<bool> {
+        if routine.volatility != Volatility::Volatile {
+            return Ok(false);
+        }
+        if self.levels.iter().rev().skip(1).all(|level| level.clause == Clause::From) {
+            return Ok(true);
+        }
+        // One that may raise an error is called for just PostgreSQL's rows, unless that would have the statement refused.
+        let survey = self.survey_with_callees(routine)?;
+        Ok(survey.has_effect || survey.raises && !self.chooses_replicated_rows())
+    }
+
+    /// Whether a call in the rows of a VALUES may move a sequence, or see that one has moved.
+    pub fn may_use_sequences(&self, values: &ast::Query) -> Result<bool> {
+        for name in names_called_once(values, &self.catalog) {
+            if matches!(name, "nextval" | "setval" | "currval" | "lastval") {
+                return Ok(true);
+            }
+            for routine in self.catalog.routines_named(name) {
+                if self.survey_with_callees(routine)?.has_effect {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Here whatever is volatile counts as an effect.
+    fn survey_with_callees(&self, routine: &Arc<Routine>) -> Result<Survey> {
+        let mut all = Survey::default();
+        let mut pending = vec![routine];
+        while let Some(routine) = pending.pop().filter(|_| !all.has_effect) {
+            let own = match self.environment.survey(routine) {
+                Ok(own) => own,
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
+                // A bad body is an error only if it is called.
+                Err(_) => Survey { has_effect: true, ..Survey::default() },
+            };
+            all.has_effect |= own.has_effect;
+            all.raises |= own.raises;
+            all.named.extend(own.named);
+            for name in own.called.into_iter().filter(|name| all.called.insert(name.clone())) {
+                all.has_effect |= self.may_name_volatile(&name);
+                pending.extend(self.catalog.routines_named(&name));
+            }
+        }
+        // A view that reads no table is only a list of expressions, and so is a sequence.
+        all.has_effect |= self.catalog.relations().any(|relation| {
+            matches!(relation, Relation::View(_) | Relation::Sequence(_)) && all.named.contains(&relation.name().name)
+        });
+        Ok(all)
+    }
+
+    /// Whether this is inside the WHERE of a statement that changes a replicated table's rows.
+    fn chooses_replicated_rows(&self) -> bool {
+        let is_replicated =
+            |id| self.catalog.root_table(id).is_some_and(|it| it.distribution == Distribution::Replicated);
+        self.levels.iter().rev().skip(1).any(|level| level.clause == Clause::Where)
+            && self.locks.iter().any(|(id, mode)| *mode == LockMode::Modify && is_replicated(*id))
+    }
+
+    /// Whether it may name a volatile built-in function, or a volatile routine whose defaults could call one.
+    fn may_name_volatile(&self, name: &str) -> bool {
+        let system = self.environment.context().system.as_ref();
+        let has_default = |routine: &Routine| routine.parameters.iter().any(|it| it.default.is_some());
+        uses_session_state(name)
+            || Expr::Call { name: name.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
+            || system.is_some_and(|system| system.overloads(name).iter().any(|(_, it)| it.is_volatile))
+            || self.catalog.routines_named(name).any(|it| it.volatility == Volatility::Volatile && has_default(it))
+    }
+}
