@@ -147,7 +147,7 @@ mod tests {
     /// What the check says of a pass that turns one query into another.
     fn verdict(licence: Licence, before: &str, after: &str) -> String {
         let mut environment = sql::InMemory::new();
-        environment.define("CREATE TABLE a (k int); CREATE TABLE b (k int); CREATE SEQUENCE s").unwrap();
+        environment.define("CREATE TABLE a (k int); CREATE TABLE b (k int)").unwrap();
         let [before, after] = [before, after].map(|query| environment.query(query).unwrap().root);
         Census::of(&before)
             .follow("it", licence, &after)
@@ -163,8 +163,8 @@ mod tests {
 
     #[test]
     fn a_call_may_not_wait_until_after_a_join() {
-        let before = "SELECT n FROM (SELECT k, nextval('s') AS n FROM a) q JOIN b USING (k)";
-        let after = "SELECT nextval('s') FROM a JOIN b USING (k)";
+        let before = "SELECT n FROM (SELECT k, nextval(1) AS n FROM a) q JOIN b USING (k)";
+        let after = "SELECT nextval(1) FROM a JOIN b USING (k)";
         assert_eq!(verdict(Licence::Drop, before, after), "bad plan: it hoists a call of (nextval)");
     }
 
@@ -172,8 +172,8 @@ mod tests {
     fn only_a_call_without_an_effect_may_be_dropped_because_nothing_reads_it() {
         let with = |call: &str| format!("SELECT k FROM (SELECT k, {call} FROM a) q");
         let without = "SELECT k FROM a";
-        assert_eq!(verdict(Licence::None, &with("nextval('s')"), without), "bad plan: it drops a call of (nextval)");
+        assert_eq!(verdict(Licence::None, &with("nextval(1)"), without), "bad plan: it drops a call of (nextval)");
         assert_eq!(verdict(Licence::None, &with("random()"), without), "ok");
-        assert_eq!(verdict(Licence::Drop, &with("nextval('s')"), without), "ok");
+        assert_eq!(verdict(Licence::Drop, &with("nextval(1)"), without), "ok");
     }
 }
