@@ -78,10 +78,14 @@ fn exact_keys(column: Column) -> Result<Vec<Expr>> {
     let has_spellings = matches!(
         column.ty.element().unwrap_or(column.ty),
         Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval | Type::Json | Type::Jsonb
-    );
+    ) || column.ty.element() == Some(Type::Char(None));
     let mut keys = Vec::from_iter(check_comparable(column.ty).ok().map(|()| expr::key_of(column.into())));
     if has_spellings {
         keys.push(expr::coerce(column.into(), Type::Text, Coercion::Explicit)?);
+    }
+    if column.ty == Type::Char(None) {
+        // Its key and its text both leave out the padding.
+        keys.push(expr::call("octet_length", vec![column.into()])?);
     }
     Ok(keys)
 }
