@@ -3,8 +3,8 @@
 use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
-use plan::WindowFunction;
-use plan::logical::{JoinKind, Logical};
+use plan::logical::{CteId, JoinKind, Logical};
+use plan::{Columns, WindowFunction};
 
 use super::from::FromItem;
 use crate::binder::Binder;
@@ -214,27 +214,46 @@ fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {
 
 impl Presence {
     /// Makes the marker beneath the lowest of the outer joins that may put NULLs in the place of its FROM item.
-    pub(super) fn add_to(&self, plan: &mut Logical) -> Result<()> {
-        self.add_beneath(plan, self.outer_joins)
+    pub(super) fn add_to(&self, plan: &mut Logical, columns: &mut Columns) -> Result<()> {
+        self.add_beneath(plan, self.outer_joins, columns).map(drop)
     }
 
-    fn add_beneath(&self, plan: &mut Logical, outer_joins: usize) -> Result<()> {
+    /// If the item is in a stored side of a full join, returns the marker that the side's definition has yet to make.
+    fn add_beneath(
+        &self,
+        plan: &mut Logical,
+        outer_joins: usize,
+        columns: &mut Columns,
+    ) -> Result<Option<(CteId, Presence)>> {
         match plan {
             _ if outer_joins == 0 => {
                 *plan = std::mem::replace(plan, Logical::unit()).extend(vec![(self.marker, Expr::TRUE)]);
-                Ok(())
+                Ok(None)
             }
             Logical::Join { kind, left, .. } if left.outputs().contains(&self.anchor) => {
-                self.add_beneath(left, outer_joins - usize::from(*kind == JoinKind::Full))
+                self.add_beneath(left, outer_joins - usize::from(*kind == JoinKind::Full), columns)
             }
             Logical::Join { kind, right, .. } => {
-                self.add_beneath(right, outer_joins - usize::from(matches!(kind, JoinKind::Left | JoinKind::Full)))
+                let is_outer = matches!(kind, JoinKind::Left | JoinKind::Full);
+                self.add_beneath(right, outer_joins - usize::from(is_outer), columns)
             }
-            Logical::Filter { input, .. } | Logical::With { body: input, .. } => self.add_beneath(input, outer_joins),
-            Logical::CteScan { .. } => Err(SqlError::unsupported("a whole row from beneath this kind of FULL JOIN")),
+            Logical::Filter { input, .. } | Logical::Window { input, .. } => {
+                self.add_beneath(input, outer_joins, columns)
+            }
+            Logical::With { cte, definition, body } => match self.add_beneath(body, outer_joins, columns)? {
+                Some((side, stored)) if side == *cte => stored.add_beneath(definition, stored.outer_joins, columns),
+                other => Ok(other),
+            },
+            Logical::CteScan { cte, columns: read }
+                if let Some(&(_, id)) = read.iter().find(|(own, _)| *own == self.anchor) =>
+            {
+                let marker = columns.add_like(self.marker);
+                read.push((self.marker, marker.id));
+                Ok(Some((*cte, Presence { marker, anchor: Column { id, ..self.anchor }, outer_joins })))
+            }
             Logical::Project { input, exprs } => {
                 exprs.push((self.marker, self.marker.into()));
-                self.add_beneath(input, outer_joins)
+                self.add_beneath(input, outer_joins, columns)
             }
             _ => Err(SqlError::internal("a FROM item is under fewer outer joins than were counted")),
         }

@@ -66,7 +66,7 @@ impl Binder<'_> {
                     }
                 }
             }
-            presences.iter().try_for_each(|presence| presence.add_to(&mut plan))?;
+            presences.iter().try_for_each(|presence| presence.add_to(&mut plan, &mut binder.columns))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();
                 // As in PostgreSQL, a set that rows are grouped by is expanded before they are.

@@ -35,6 +35,10 @@ SELECT nextval('s');
 SELECT a::text, b::text FROM a FULL JOIN b ON a.id = b.id AND (a.id + random() * 0, a.k) < (b.id, 1);
 SELECT id, (SELECT count(*) FROM a FULL JOIN b ON a.id = b.id AND (a.id + random() * 0, 1) < (o.id, 2)) FROM b o;
 
+-- A whole row comes from beneath a FULL JOIN that is made by pairs.
+SELECT a::text, b::text, c::text FROM a LEFT JOIN b c ON c.id = a.id + 3 FULL JOIN b ON a.id = b.id AND (random() + a.id < b.id OR b.id IN (SELECT k FROM a));
+SELECT a::text, b::text, c::text, d::text FROM b d FULL JOIN (b c FULL JOIN a ON c.id = a.id - 7 AND (a.id + random(), 1) > (c.id, 1)) ON d.id = a.id AND (d.id + random(), 1) > (c.id, 1) LEFT JOIN b ON b.id = a.k;
+
 -- All copies of a replicated table change the rows that a volatile subquery has chosen, also among rows that are alike.
 CREATE TABLE r (id int, amount numeric, note json, changes int) DISTRIBUTED REPLICATED;
 INSERT INTO r SELECT g % 2 + 1, CASE WHEN g % 3 = 0 THEN 1.0 ELSE 1.00 END, CASE WHEN g % 5 = 0 THEN '{}'::json END, 0 FROM generate_series(1, 60) g;
@@ -47,6 +51,13 @@ SELECT nextval('s');
 -- Each row of `a` meets the copy on its own segment.
 SELECT count(DISTINCT rows), min(n) FROM (
     SELECT string_agg(r::text, ',' ORDER BY r::text) AS rows, count(*) AS n FROM a, r GROUP BY a.id) q;
+
+-- Rows that differ only in their padding are not alike.
+CREATE TABLE spread AS SELECT g, rpad('a', 1 + g % 3)::bpchar AS code FROM generate_series(1, 30000) g;
+CREATE TABLE padded (code bpchar, codes bpchar[]) DISTRIBUTED REPLICATED;
+INSERT INTO padded SELECT CASE WHEN g % 2 = 0 THEN code END, CASE WHEN g % 2 = 1 THEN ARRAY[code] END FROM spread;
+DELETE FROM padded WHERE (SELECT random() * 0 + octet_length(coalesce(code, codes[1]))) = 2;
+SELECT DISTINCT octet_length(code), codes::text, count(*) FROM a, padded GROUP BY a.id, 1, 2;
 
 -- Only what a body does counts, and not the words in it.
 CREATE FUNCTION doubled(open int) RETURNS int LANGUAGE plpgsql AS $$
