@@ -292,6 +292,7 @@ impl Binder<'_> {
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         if call.distinct {
             args.iter().try_for_each(|arg| check_comparable(arg.ty()))?;
+            self.sort_by_arguments(call, &args, &mut order_by);
         }
         let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
@@ -324,6 +325,18 @@ impl Binder<'_> {
             [] => request.plain(&call.name, args, order_by),
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
             _ => Err(no_such_function(&call.name, &args)),
+        }
+    }
+
+    /// Each copy of a subquery is bound to a column of its own, so a key that repeats such an argument is told by its syntax.
+    fn sort_by_arguments(&mut self, call: &Call, args: &[Expr], order_by: &mut [SortKey]) {
+        for (written, key) in call.order_by.iter().zip(order_by) {
+            if let Some((argument, value)) = call.args.iter().zip(args).find(|(argument, _)| **argument == written.expr)
+                && !args.contains(&expr::fixed_scale(key.expr.clone()))
+            {
+                key.expr = value.clone();
+                [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument));
+            }
         }
     }
 
