@@ -9,4 +9,4 @@ The executor makes the volatile calls of a VALUES row by row.
 
 **Test:** The reproduction, and `calls_in_turn.sql`.
 
-**Cost:** The statement is bound once more for each default that precedes such a call. Rows whose functions only compute are not affected.
+**Cost:** The statement is bound once more for each default that precedes such a call. Rows whose functions only compute, or call `random` and the like, are not affected.

@@ -12,8 +12,13 @@ use crate::binder::Binder;
 use crate::invocation::{CallResult, EarlierEffect};
 use crate::syntax::ast;
 
+pub(super) fn uses_sequence(name: &str) -> bool {
+    matches!(name, "nextval" | "setval" | "currval" | "lastval")
+}
+
 pub(super) fn uses_session_state(name: &str) -> bool {
-    matches!(name, "nextval" | "setval" | "currval" | "lastval" | "set_config" | "current_setting")
+    uses_sequence(name)
+        || matches!(name, "set_config" | "current_setting")
         || name.starts_with("pg_advisory_")
         || name.starts_with("pg_try_advisory_")
 }

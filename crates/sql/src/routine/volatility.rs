@@ -10,12 +10,16 @@ use expr::Expr;
 use model::catalog::{Distribution, Relation, Routine, Volatility};
 use model::{LockMode, Result, SqlState, Type};
 
-use super::earlier_effects::uses_session_state;
+use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::once::names_called_once;
 use crate::binder::Binder;
 use crate::environment::Survey;
 use crate::scope::Clause;
 use crate::syntax::ast;
+
+fn may_draw_default(routine: &Routine) -> bool {
+    routine.volatility == Volatility::Volatile && routine.parameters.iter().any(|it| it.default.is_some())
+}
 
 impl Binder<'_> {
     /// Whether it may show how often a function is called for the same arguments.
@@ -27,18 +31,18 @@ impl Binder<'_> {
             return Ok(true);
         }
         // One that may raise an error is called for just PostgreSQL's rows, unless that would have the statement refused.
-        let survey = self.survey_with_callees(routine)?;
+        let survey = self.survey_with_callees(routine, |name| self.may_name_volatile(name))?;
         Ok(survey.has_effect || survey.raises && !self.chooses_replicated_rows())
     }
 
     /// Whether a call in the rows of a VALUES may move a sequence, or see that one has moved.
     pub fn may_use_sequences(&self, values: &ast::Query) -> Result<bool> {
         for name in names_called_once(values, &self.catalog) {
-            if matches!(name, "nextval" | "setval" | "currval" | "lastval") {
+            if uses_sequence(name) {
                 return Ok(true);
             }
             for routine in self.catalog.routines_named(name) {
-                if self.survey_with_callees(routine)?.has_effect {
+                if self.survey_with_callees(routine, uses_sequence)?.has_effect {
                     return Ok(true);
                 }
             }
@@ -46,8 +50,8 @@ impl Binder<'_> {
         Ok(false)
     }
 
-    /// Here whatever is volatile counts as an effect.
-    fn survey_with_callees(&self, routine: &Arc<Routine>) -> Result<Survey> {
+    /// Here a call counts as an effect if its name passes a test, or if its routine has a default, which could be any call.
+    fn survey_with_callees(&self, routine: &Arc<Routine>, is_effect: impl Fn(&str) -> bool) -> Result<Survey> {
         let mut all = Survey::default();
         let mut pending = vec![routine];
         while let Some(routine) = pending.pop().filter(|_| !all.has_effect) {
@@ -61,7 +65,7 @@ impl Binder<'_> {
             all.raises |= own.raises;
             all.named.extend(own.named);
             for name in own.called.into_iter().filter(|name| all.called.insert(name.clone())) {
-                all.has_effect |= self.may_name_volatile(&name);
+                all.has_effect |= is_effect(&name) || self.catalog.routines_named(&name).any(|it| may_draw_default(it));
                 pending.extend(self.catalog.routines_named(&name));
             }
         }
@@ -80,13 +84,11 @@ impl Binder<'_> {
             && self.locks.iter().any(|(id, mode)| *mode == LockMode::Modify && is_replicated(*id))
     }
 
-    /// Whether it may name a volatile built-in function, or a volatile routine whose defaults could call one.
+    /// Whether it may name a volatile built-in function.
     fn may_name_volatile(&self, name: &str) -> bool {
         let system = self.environment.context().system.as_ref();
-        let has_default = |routine: &Routine| routine.parameters.iter().any(|it| it.default.is_some());
         uses_session_state(name)
             || Expr::Call { name: name.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
             || system.is_some_and(|system| system.overloads(name).iter().any(|(_, it)| it.is_volatile))
-            || self.catalog.routines_named(name).any(|it| it.volatility == Volatility::Volatile && has_default(it))
     }
 }
