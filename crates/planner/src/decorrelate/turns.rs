@@ -8,16 +8,16 @@
 
 use std::collections::HashMap;
 
-use expr::{Column, ColumnId, Expr, SortKey};
+use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use itertools::Itertools;
 use plan::logical::{JoinKind, Logical};
-use plan::{Columns, RowOrder, RowOrders};
+use plan::{Columns, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
 use super::postpone::expose_order;
 use super::volatile::{add_row_number, is_drawn_for_each_row};
-use super::{Decorrelator, Outer};
+use super::{Decorrelator, Outer, uses_any};
 use crate::rewrite::{compute_arguments_first, contains};
-use crate::scalar::is_swayed_by_order;
+use crate::scalar::{is_swayed_by_order, only_if};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// The columns that hold turns, each with the depth of its subquery.
@@ -116,9 +116,12 @@ fn correlate(subquery: &mut Logical, turns: &[Column], columns: &mut Columns) {
 
 /// If a node's calls show their order, returns the keys of the sort beneath it, whose columns its input now outputs.
 ///
-/// An aggregate or a join takes its rows in no order, so its calls are first moved into a projection or a filter.
+/// An aggregate, a window or a join takes its rows in no order, so its calls are first moved into a projection or a filter.
 pub(super) fn order_of_calls(node: &mut Logical, columns: &mut Columns) -> Option<Vec<SortKey>> {
     compute_arguments_first(node, is_swayed_by_order, columns);
+    if let Logical::Window { input, window } = node {
+        call_beneath_window(input, window, columns);
+    }
     if let Logical::Join { kind: JoinKind::Inner, condition, .. } = node
         && is_swayed_by_order(condition)
     {
@@ -133,6 +136,54 @@ pub(super) fn order_of_calls(node: &mut Logical, columns: &mut Columns) -> Optio
     }
 }
 
+/// Computes the arguments that show the order of their calls beneath a window, in its order. Its keys are not volatile.
+fn call_beneath_window(input: &mut Logical, window: &mut Window, columns: &mut Columns) {
+    let mut set_aside = |expr: &mut Expr, filter: &Expr| {
+        is_swayed_by_order(expr).then(|| {
+            let column = columns.add("argument", expr.ty());
+            (column, only_if(filter, std::mem::replace(expr, column.into())))
+        })
+    };
+    let mut arguments = Vec::new();
+    for (_, WindowCall { function, .. }) in &mut window.calls {
+        match function {
+            WindowFunction::Aggregate(Aggregate { args, filter, .. }) => {
+                let filter = filter.as_ref().unwrap_or(&Expr::TRUE);
+                arguments.extend(args.iter_mut().filter_map(|argument| set_aside(argument, filter)));
+            }
+            WindowFunction::Lag { value, .. }
+            | WindowFunction::Lead { value, .. }
+            | WindowFunction::FirstValue(value)
+            | WindowFunction::LastValue(value)
+            | WindowFunction::NthValue(value, _) => arguments.extend(set_aside(value, &Expr::TRUE)),
+            _ => {}
+        }
+    }
+    if !arguments.is_empty() {
+        let partitions = window.partition_by.iter().cloned().map(ascending);
+        let keys = partitions.chain(window.order_by.clone()).chain(expose_order(input)).collect();
+        *input = Logical::Sort { input: Box::new(input.take()), keys }.extend(arguments);
+    }
+}
+
+/// Makes a LATERAL item of the right side of a left join whose condition shows the order of its calls.
+pub(super) fn call_in_right_side(node: &mut Logical) {
+    if let Logical::Join { kind: JoinKind::Left, left, right, condition } = node
+        && is_swayed_by_order(condition)
+        && uses_any(condition, &left.outputs())
+        // Its own calls would be made again for each left row.
+        && !right.is_volatile()
+    {
+        let conjuncts = std::mem::replace(condition, Expr::TRUE).into_conjuncts();
+        let (late, early): (Vec<_>, _) = conjuncts.into_iter().partition(is_swayed_by_order);
+        **right = right.take().filter(Expr::all([early, late].concat()));
+    }
+}
+
+fn ascending(expr: Expr) -> SortKey {
+    SortKey { expr, descending: false, nulls_first: false }
+}
+
 impl Decorrelator<'_> {
     /// Gives the turns in a domain to a subquery that is joined to the rows which carry it, if that draws for each row.
     pub(super) fn hand_turns_to(&mut self, subquery: &mut Logical, rows: &Logical, carried: &[Column]) {
@@ -143,11 +194,10 @@ impl Decorrelator<'_> {
 
     /// Sorts the input of a node that a domain has been pushed through: by the turns, and then as it was sorted before.
     pub(super) fn sort_for_calls(&self, input: &mut Logical, carried: &[Column], own_order: Vec<SortKey>) {
-        let ascending = |turn: Column| SortKey { expr: turn.into(), descending: false, nulls_first: false };
         // Rows that have no order must still make their calls one row after another.
         let turns = self.turns.among(carried);
         let rows = if turns.is_empty() && !own_order.is_empty() { carried.to_vec() } else { turns };
-        let keys = rows.into_iter().map(ascending).chain(own_order).collect_vec();
+        let keys = rows.into_iter().map(|turn| ascending(turn.into())).chain(own_order).collect_vec();
         if !keys.is_empty() {
             *input = Logical::Sort { input: Box::new(input.take()), keys };
         }

@@ -32,6 +32,12 @@ TABLE numbered;
 SELECT bool_and(a[1] > a[2]) FROM (SELECT ARRAY(SELECT n FROM (SELECT id, nextval('s') n FROM i WHERE i.k = o.k ORDER BY id DESC) x ORDER BY id) a FROM o) q;
 SELECT nextval('s');
 
+-- A correlated subquery keeps its turns in its windows and outer joins.
+SELECT id, (SELECT max(n) FROM (SELECT sum(nextval('s')) OVER () AS n FROM i WHERE i.k = q.k) w) FROM shuffled q;
+SELECT id, ARRAY(SELECT sum(nextval('s')) FILTER (WHERE i.id > 1) OVER (ORDER BY i.id DESC) FROM i WHERE i.k = q.k ORDER BY i.id) FROM shuffled q;
+SELECT id, (SELECT count(j.id) FROM i LEFT JOIN i j ON j.id = i.id AND (nextval('s') + i.k * j.k) % 2 = 0 WHERE i.id = q.k) FROM shuffled q;
+SELECT nextval('s');
+
 -- Calls are made for the rows that are skipped, however those are counted.
 SELECT id, nextval('s') FROM o ORDER BY id OFFSET (SELECT 5) LIMIT 3;
 SELECT id, nextval('s') FROM o ORDER BY id OFFSET 5 LIMIT (SELECT 3);
