@@ -135,7 +135,7 @@ impl Decorrelator<'_> {
             false => reaching.extend(spellings.clone()).aggregate(keys.clone(), Vec::new()),
         };
         if !self.turns.among(&outer.columns).is_empty() {
-            right.visit_mut(&mut call_in_right_side);
+            right.visit_mut(&mut |node| call_in_right_side(node, outer));
         }
         // Gates and inner subqueries read the domain many times. Copies of copies would multiply at each level.
         let has_inner_subqueries = contains(&right, &joins_subquery);

@@ -167,8 +167,14 @@ fn call_beneath_window(input: &mut Logical, window: &mut Window, columns: &mut C
 }
 
 /// Makes a LATERAL item of the right side of a left join whose condition shows the order of its calls.
-pub(super) fn call_in_right_side(node: &mut Logical) {
-    if let Logical::Join { kind: JoinKind::Left, left, right, condition } = node
+///
+/// No filter can sink beneath such an item later. So the one that ties the join to the outer row must be right above it.
+pub(super) fn call_in_right_side(node: &mut Logical, outer: &Outer) {
+    if let Logical::Filter { input, predicate } = node
+        && let Logical::Join { kind: JoinKind::Left, left, right, condition } = &mut **input
+        && outer.is_used_by(predicate)
+        && !uses_any(predicate, &right.outputs())
+        && !predicate.is_volatile()
         && is_swayed_by_order(condition)
         && uses_any(condition, &left.outputs())
         // Its own calls would be made again for each left row.
@@ -177,6 +183,8 @@ pub(super) fn call_in_right_side(node: &mut Logical) {
         let conjuncts = std::mem::replace(condition, Expr::TRUE).into_conjuncts();
         let (late, early): (Vec<_>, _) = conjuncts.into_iter().partition(is_swayed_by_order);
         **right = right.take().filter(Expr::all([early, late].concat()));
+        **left = left.take().filter(predicate.clone());
+        *node = input.take();
     }
 }
 

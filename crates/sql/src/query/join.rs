@@ -166,6 +166,11 @@ impl Binder<'_> {
             }
             if is_placed { plain.push(conjunct) } else { about_both.push(conjunct) }
         }
+        // A subquery draws for its outer rows in their order, which only the filter of an inner join can keep.
+        let is_in_subquery = self.levels.len() > 1;
+        if kind == JoinKind::Full && is_in_subquery {
+            about_both.extend(plain.extract_if(.., |part| part.moves_sequence()));
+        }
         if about_both.is_empty() {
             Ok(left.join(kind, right, Expr::all(plain)))
         } else if kind == JoinKind::Left {

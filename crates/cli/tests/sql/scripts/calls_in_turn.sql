@@ -36,6 +36,7 @@ SELECT nextval('s');
 SELECT id, (SELECT max(n) FROM (SELECT sum(nextval('s')) OVER () AS n FROM i WHERE i.k = q.k) w) FROM shuffled q;
 SELECT id, ARRAY(SELECT sum(nextval('s')) FILTER (WHERE i.id > 1) OVER (ORDER BY i.id DESC) FROM i WHERE i.k = q.k ORDER BY i.id) FROM shuffled q;
 SELECT id, (SELECT count(j.id) FROM i LEFT JOIN i j ON j.id = i.id AND (nextval('s') + i.k * j.k) % 2 = 0 WHERE i.id = q.k) FROM shuffled q;
+SELECT id, (SELECT count(*) FROM (SELECT * FROM i WHERE i.id = q.k) i FULL JOIN i j ON j.id = i.id AND (nextval('s') + i.k * j.k) % 2 = 0) FROM shuffled q;
 SELECT nextval('s');
 
 -- Calls are made for the rows that are skipped, however those are counted.
