@@ -1,11 +1,14 @@
-# Calls are made beyond a limit that is not known beforehand (open)
+# Calls were made beyond a limit that is not known beforehand
 
-**Shows.** A sequence has moved further than in PostgreSQL. The rows are right. The limit of the outer query is a subquery, or its WHERE tests the drawn value.
-A join between the limit and the calls does the same.
+**How it showed:** A sequence had moved further than in PostgreSQL. The rows were right. The limit of the outer query was a subquery, or its WHERE tested the drawn value.
 
-**Cause.** `calls_on_demand.rs` drops the unread rows before the calls, so it must know which they are before any is made.
+**Cause:** `calls_on_demand.rs` drops the unread rows before the calls, so it had to know which they are while planning.
 
-**Tried.** A filter on other columns is [dealt with](bug-with-query-draws-for-rows-that-are-never-read.md) by counting the rows that pass it. That cannot work on the drawn value:
-the executor would have to make calls one row at a time, and it computes a batch at a time.
+**Fix:** The subqueries of a LIMIT and OFFSET are run once more beneath the calls, where the rows are counted. Where the drawn value decides, the sort beneath the limit
+is taken out, since the draws were made in its order. The executor then gives the node that draws no more rows at a time than the limit still lacks (`operators/limit.rs`).
 
-**Test.** `wrong/calls-are-made-beyond-a-limit-that-is-not-known-beforehand.sql`, an expected failure.
+**Test:** The reproduction, and `calls_under_limits.sql`.
+
+**Cost:** The rows are counted on one site. A small limit whose WHERE refuses most drawn values asks for those a few at a time, each time with a round trip.
+
+[Some limits](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are still open.

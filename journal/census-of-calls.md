@@ -8,5 +8,14 @@ Simplification, pushdown and decorrelation may drop calls, since they find what 
 nor one that a domain shares among outer rows. The SQL scripts that count calls stand guard over those.
 
 It was tried on 700 statements that put six kinds of volatile expression in every clause, in four modes of planning, beside PostgreSQL. It raised no false alarm, and found
-[one copy](bug-grouping-sets-frames-and-overlaps-draw-again.md). The counts of calls still differ where PostgreSQL's depend on its plan or on stopping early: in a join's condition,
-in `lag`, in a correlated NOT IN, and for the one row beyond WITH TIES.
+[one copy](bug-grouping-sets-frames-and-overlaps-draw-again.md). An independent review then planned some 30,000 random nested statements, with the rules on and off, and met no false alarm.
+
+## Counts that still differ
+
+These depend on PostgreSQL's plan or on how its executor works, and not on the query as written. They are not taken for bugs.
+
+- A join's condition is tested for the pairs that the chosen method meets. A join beneath a limit reads as much of each side as that method needs.
+- A CUBE whose aggregate has DISTINCT computes the argument once for each sort that PostgreSQL chooses to make.
+- The left side of a correlated IN, NOT IN, ANY or ALL is computed for each inner row until one decides, but only once if PostgreSQL hashes the subquery.
+- A window function's argument is computed each time that PostgreSQL looks at its row: never for a row that `lag` does not reach, and again for each frame. Here a row has one value.
+- WITH TIES computes one row more, to see that it does not tie.

@@ -4,19 +4,21 @@
 //! be asked of each node, its *demand*, are worked out from the top, and the others are dropped beneath the calls that
 //! have effects. The demand on a WITH query is the greatest among its scans.
 //!
-//! A demand that depends on what the calls give, or on a join, is taken to be for all rows.
+//! A demand that depends on a join is taken to be for all rows. So is one that depends on what the calls give, but there
+//! the executor's limit has them made a few at a time, once [`stream_to_limits`] has taken the sort from between.
 //!
 //! Invariant: a node's readers would have taken no rows but those that it still outputs.
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, Column, CompareOp, Expr};
-use model::Type;
+use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
+use model::{Type, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
+use crate::decorrelate::is_repeatable;
 use crate::rewrite::{contains, writes};
-use crate::scalar::{columns_of, ids, size, substitute};
+use crate::scalar::{columns_of, ids, rename, size, substitute};
 use crate::subquery_joins::is_subquery;
 
 /// Nested projections could otherwise double a condition at each level.
@@ -28,10 +30,89 @@ pub fn limit_to_demand(root: &mut Logical, columns: &mut Columns) {
     }
 }
 
+/// Removes each sort between a limit and the draws from a sequence that were made in the same order, if a filter lies there.
+pub fn stream_to_limits(root: &mut Logical) {
+    root.visit_mut(&mut |node| {
+        let Logical::Limit { input, limit: Some(_), .. } = node else { return };
+        let mut sort = &mut **input;
+        while let Logical::Project { input, .. } = sort {
+            sort = input;
+        }
+        if let Logical::Sort { input, keys } = sort
+            && draws_in_order(input, keys)
+        {
+            *sort = input.take();
+        }
+    });
+}
+
+/// Whether nothing but filters and projections, of which the lowest draws, lie above a sort by these keys.
+fn draws_in_order(node: &Logical, order: &[SortKey]) -> bool {
+    let (Logical::Filter { input, .. } | Logical::Project { input, .. }) = node else { return false };
+    match &**input {
+        Logical::Sort { keys, .. } => keys == order && node.exprs().into_iter().any(Expr::moves_sequence),
+        _ => draws_in_order(input, order),
+    }
+}
+
+/// A LIMIT or OFFSET that a subquery gives.
+#[derive(Clone, PartialEq)]
+struct Counts {
+    /// One row, with the values of the subqueries.
+    source: Logical,
+    offset: Expr,
+    limit: Expr,
+}
+
+impl Counts {
+    /// Recognises the filter that the binder makes of such a limit. Returns the rows that it numbers too.
+    ///
+    /// The subqueries will run twice, so they must give the same counts each time, and anywhere in the plan.
+    fn of<'p>(predicate: &Expr, mut input: &'p mut Logical) -> Option<(Counts, &'p mut Logical)> {
+        let Expr::Case { branches, .. } = predicate else { return None };
+        let (Expr::Coalesce(tests), _) = branches.first()? else { return None };
+        let Expr::Compare(CompareOp::LtEq, place, limit) = tests.first()? else { return None };
+        let (Expr::Call { args: terms, .. }, Expr::Call { name, args, .. }) = (&**place, &**limit) else { return None };
+        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) || predicate.is_volatile() {
+            return None;
+        }
+        let mut subqueries = Vec::new();
+        while let Logical::Join { kind, left, right, .. } = input {
+            subqueries.push((kind.clone(), Logical::clone(right)));
+            input = left;
+        }
+        let source = subqueries.into_iter().rfold(Logical::unit(), |row, (kind, it)| row.join(kind, it, Expr::TRUE));
+        let counts = Counts { source, offset: terms.get(1)?.clone(), limit: Expr::clone(limit) };
+        let Logical::UnionAll { inputs, .. } = input else { return None };
+        let (Logical::Window { input: rows, window }, _) = inputs.first_mut()? else { return None };
+        let is_fixed = is_repeatable(&counts.source)
+            && counts.source.free_columns().is_empty()
+            && !contains(&counts.source, &|it| matches!(it, Logical::CteScan { .. }))
+            && columns_of([&counts.offset, &counts.limit]).is_subset(&ids(&counts.source.outputs()));
+        (is_fixed && window.order_by.is_empty()).then_some((counts, &mut **rows))
+    }
+
+    /// Keeps the rows that are read, given how many that count come before each.
+    fn keep_read(&self, rows: Logical, earlier: Column, columns: &mut Columns) -> Logical {
+        let (source, renamed) = self.source.duplicate(columns);
+        let Counts { mut offset, mut limit, .. } = self.clone();
+        [&mut offset, &mut limit].into_iter().for_each(|count| rename(count, &renamed));
+        let place = Expr::Call { name: "-".into(), args: vec![earlier.into(), offset], ty: Type::Int8 };
+        let is_read = Expr::And(vec![is_less(Expr::bigint(0), limit.clone()), is_less(place, limit)]);
+        rows.join(JoinKind::Single, source, Expr::TRUE).filter(Expr::Coalesce(vec![is_read, Expr::TRUE]))
+    }
+}
+
+fn is_less(left: Expr, right: Expr) -> Expr {
+    Expr::Compare(CompareOp::Lt, Box::new(left), Box::new(right))
+}
+
 /// The first rows, up to the one that brings the number of those which meet all conditions to `rows`.
 #[derive(Clone)]
 struct Demand {
     rows: u64,
+    /// A further bound on that number.
+    counts: Option<Counts>,
     /// The conditions that PostgreSQL tests before the calls. Each list is in the order of evaluation.
     sinking: Vec<Expr>,
     /// Those above a fence. The calls are made for the rows that fail them too.
@@ -40,7 +121,7 @@ struct Demand {
 
 impl Demand {
     fn first(rows: u64) -> Demand {
-        Demand { rows, sinking: Vec::new(), fenced: Vec::new() }
+        Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new() }
     }
 
     fn conditions(&self) -> impl Iterator<Item = &Expr> {
@@ -56,7 +137,7 @@ impl Demand {
     }
 
     fn beneath_fence(self) -> Demand {
-        Demand { rows: self.rows, sinking: Vec::new(), fenced: [self.sinking, self.fenced].concat() }
+        Demand { sinking: Vec::new(), fenced: [self.sinking, self.fenced].concat(), ..self }
     }
 
     fn beneath_filter(self, predicate: &Expr) -> Option<Demand> {
@@ -74,7 +155,7 @@ impl Demand {
 
     /// What serves two scans of a WITH query. `None` stands for all rows.
     fn covering(a: Option<Demand>, b: Option<Demand>) -> Option<Demand> {
-        let (a, b) = a.zip(b).filter(|(a, b)| a.fenced == b.fenced)?;
+        let (a, b) = a.zip(b).filter(|(a, b)| a.fenced == b.fenced && a.counts == b.counts)?;
         Some(Demand { rows: a.rows.max(b.rows), ..a })
     }
 }
@@ -90,13 +171,16 @@ impl Pass<'_> {
         match node {
             Logical::Limit { input, offset, limit } => {
                 let is_fence = *offset == 0 && limit.is_none();
-                let wanted = demand.as_ref().and_then(Demand::unconditional_rows).into_iter().chain(*limit).min();
+                let wanted = demand.as_ref().and_then(Demand::unconditional_rows).filter(|rows| *rows < u64::MAX);
+                let wanted = wanted.into_iter().chain(*limit).min();
                 // A subquery that has an effect waits for the limit above it, unless a sort comes between.
                 let sorts_calls = |it: &Logical| matches!(it, Logical::Sort { .. }) && it.runs_even_if_unused();
                 if input.runs_even_if_unused() && !writes(input) && !contains(input, &sorts_calls) {
                     *limit = wanted;
                 }
-                let own = wanted.map(|rows| Demand::first(rows.saturating_add(*offset)));
+                let passes = |demand: &&Demand| *offset == 0 && demand.unconditional_rows().is_some();
+                let counts = demand.as_ref().filter(passes).and_then(|demand| demand.counts.clone());
+                let own = wanted.map(|rows| Demand { counts, ..Demand::first(rows.saturating_add(*offset)) });
                 self.visit(input, if is_fence { demand.map(Demand::beneath_fence) } else { own });
             }
             Logical::Project { input, exprs } => {
@@ -109,6 +193,9 @@ impl Pass<'_> {
                 }
             }
             Logical::Filter { input, predicate } => {
+                if let Some((counts, rows)) = Counts::of(predicate, input) {
+                    return self.visit(rows, Some(Demand { counts: Some(counts), ..Demand::first(u64::MAX) }));
+                }
                 self.visit(input, demand.and_then(|demand| demand.beneath_filter(predicate)));
             }
             Logical::With { cte, definition, body } => {
@@ -141,12 +228,13 @@ impl Pass<'_> {
         let is_open = demand.unconditional_rows().is_none() && plan.row_order() == RowOrder::Unspecified;
         // A recursion may be endless, and a window would read all of it.
         let may_recur = |it: &Logical| matches!(it, Logical::Recursive { .. } | Logical::CteScan { .. });
-        let may_not_end = !demand.fenced.is_empty() && contains(plan, &may_recur);
+        let is_counted = !demand.fenced.is_empty() || demand.counts.is_some();
+        let may_not_end = is_counted && contains(plan, &may_recur);
         if is_open || may_not_end || !demand.is_about(&plan.outputs()) || plan.has_at_most_one_row() || writes(plan) {
             return;
         }
         let input = Box::new(plan.take().filter(Expr::all(demand.sinking)));
-        if demand.fenced.is_empty() {
+        if !is_counted {
             *plan = Logical::Limit { input, offset: 0, limit: Some(demand.rows) };
             return;
         }
@@ -155,7 +243,10 @@ impl Pass<'_> {
         let frame = Frame { units: FrameUnits::Rows, end: FrameBound::Offset(-1), ..Frame::default() };
         let calls = vec![(earlier, WindowCall { function: WindowFunction::Aggregate(count), frame })];
         let wanted = Expr::bigint(demand.rows.try_into().unwrap_or(i64::MAX));
-        let is_read = Expr::Compare(CompareOp::Lt, Box::new(earlier.into()), Box::new(wanted));
-        *plan = Logical::Window { input, window: Window { calls, ..Window::default() } }.filter(is_read);
+        let counted = Logical::Window { input, window: Window { calls, ..Window::default() } };
+        *plan = counted.filter(is_less(earlier.into(), wanted));
+        if let Some(counts) = demand.counts {
+            *plan = counts.keep_read(plan.take(), earlier, self.columns);
+        }
     }
 }

@@ -108,7 +108,8 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     written_order::make_explicit(&mut root, &mut columns);
     let root = decorrelate::decorrelate(root, &wanted, turns, &mut columns, context, options)?;
     census.follow("decorrelation", Licence::Decorrelate, &root)?;
-    let root = rewrite::rewrite(root, &wanted, &mut columns, context)?;
+    let mut root = rewrite::rewrite(root, &wanted, &mut columns, context)?;
+    calls_on_demand::stream_to_limits(&mut root);
     Ok(Rewritten { root, outputs, columns })
 }
 

@@ -2,33 +2,86 @@
 //!
 //! When the limit is met every worker's input ends at once, even one that is waiting for a motion. The inputs are
 //! then dropped, which tells their senders to stop.
+//!
+//! If a filter beneath it tests what is drawn from a sequence, nothing can tell beforehand how many rows must draw. So the
+//! node that draws is given no more rows at a time than the limit still lacks.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::StreamExt;
 use futures::stream::{AbortHandle, abortable};
+use futures::{StreamExt, TryStreamExt};
 use model::Result;
-use plan::physical::Node;
+use plan::physical::{Node, NodeId, Operator};
 
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 
 struct Count {
-    seen: AtomicU64,
+    seen: Arc<AtomicU64>,
     /// Empty if the input must be read to its end.
     inputs: Vec<AbortHandle>,
 }
 
-pub fn limit(node: &Node, offset: u64, limit: Option<u64>, input: Vec<Rows>) -> Result<Vec<Rows>> {
+/// How far a limit has come.
+#[derive(Clone)]
+pub struct Progress {
+    seen: Arc<AtomicU64>,
+    end: u64,
+}
+
+impl Progress {
+    pub fn new(offset: u64, limit: Option<u64>) -> Progress {
+        Progress { seen: Arc::default(), end: limit.map_or(u64::MAX, |limit| offset.saturating_add(limit)) }
+    }
+
+    /// Cuts batches so that the limit could take all the rows of each.
+    pub fn pace(&self, mut rows: Rows) -> Rows {
+        let Progress { seen, end } = self.clone();
+        stream::generate(|output| async move {
+            while let Some(batch) = rows.try_next().await? {
+                let mut start = 0;
+                while start < batch.rows() {
+                    let lacking = end.saturating_sub(seen.load(Relaxed));
+                    let length = lacking.clamp(1, (batch.rows() - start) as u64) as usize;
+                    output.emit(batch.slice(start, length)).await;
+                    start += length;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The node beneath a limit that is to be paced: the lowest whose draws from a sequence decide which rows come that far.
+pub fn node_to_pace(limit: &Node) -> Option<NodeId> {
+    let mut tested = HashSet::new();
+    let mut found = None;
+    let mut node = &limit.inputs[0];
+    loop {
+        let deciding: Vec<_> = match &node.operator {
+            Operator::Filter(predicate) => vec![predicate],
+            Operator::Project(exprs) => exprs.iter().filter(|it| tested.contains(&it.0.id)).map(|it| &it.1).collect(),
+            _ => return found,
+        };
+        if deciding.iter().any(|expr| expr.moves_sequence()) {
+            found = Some(node.id);
+        }
+        tested.extend(deciding.iter().flat_map(|expr| expr.columns()));
+        node = &node.inputs[0];
+    }
+}
+
+pub fn limit(node: &Node, offset: u64, limit: Option<u64>, progress: Progress, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let may_stop = !node.writes_when_read();
     if may_stop && limit == Some(0) {
         return Ok(vec![stream::nothing()]);
     }
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-    let end = limit.map_or(u64::MAX, |limit| offset.saturating_add(limit));
+    let Progress { seen, end } = progress;
     let (input, handles): (Vec<_>, Vec<_>) = input.into_iter().map(abortable).unzip();
-    let count = Arc::new(Count { seen: AtomicU64::new(0), inputs: if may_stop { handles } else { Vec::new() } });
+    let count = Arc::new(Count { seen, inputs: if may_stop { handles } else { Vec::new() } });
     let worker = |rows: futures::stream::Abortable<Rows>| {
         let count = count.clone();
         let outputs = outputs.clone();

@@ -46,6 +46,11 @@ impl Run {
         Ok(workers.enumerate().map(watch).collect())
     }
 
+    fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {
+        let Some(progress) = self.paces.lock().remove(&node.id) else { return input };
+        input.into_iter().map(|rows| progress.pace(rows)).collect()
+    }
+
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let input = |position: usize| self.open(&node.inputs[position], gang, width);
         let setup = self.local.setup(node, width);
@@ -83,11 +88,15 @@ impl Run {
                 }
                 Ok(workers)
             }
-            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, input(0)?),
+            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input(0)?)),
             Operator::Project(exprs) => {
-                rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, input(0)?)
+                rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, self.paced(node, input(0)?))
             }
-            Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
+            Operator::Limit { offset, limit } => {
+                let progress = limit::Progress::new(*offset, *limit);
+                self.paces.lock().extend(limit::node_to_pace(node).map(|paced| (paced, progress.clone())));
+                limit::limit(node, *offset, *limit, progress, input(0)?)
+            }
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
                 let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {

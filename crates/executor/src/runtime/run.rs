@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
 use crate::operator::{Breaker, Collective, Writer};
-use crate::operators::{aggregate, join, motion, ranges, sort, window};
+use crate::operators::{aggregate, join, limit, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
@@ -59,6 +59,8 @@ pub struct Run {
     /// A node takes its entry when it is opened, so that the memory goes when its rows end.
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
+    /// A limit leaves its progress here for the node that it paces, which is opened next.
+    pub paces: Mutex<HashMap<NodeId, limit::Progress>>,
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
@@ -90,6 +92,7 @@ impl Run {
             client_data: Mutex::new(client_data),
             prepared: Mutex::default(),
             filters: Mutex::default(),
+            paces: Mutex::default(),
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
             began: Instant::now(),
