@@ -6,6 +6,6 @@
 
 **Fix:** A key that is written as an argument is gets that argument's value. A view stores both alike.
 
-**Test:** `distinct_subqueries.sql`.
+**Test:** `repeated_subqueries.sql`.
 
 **Cost:** None.

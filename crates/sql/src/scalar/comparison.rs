@@ -43,7 +43,10 @@ impl Binder<'_> {
     pub fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
         match expr {
             ast::Expr::Row(fields) => self.row_items(fields),
-            ast::Expr::Subquery(query) => self.subquery_row(query),
+            ast::Expr::Subquery(query) => Ok(match <[Expr; 1]>::try_from(self.subquery_row(query)?) {
+                Ok([value]) => vec![self.sharing_keys(expr, value)],
+                Err(fields) => fields,
+            }),
             _ => Ok(vec![self.scalar(expr)?]),
         }
     }
