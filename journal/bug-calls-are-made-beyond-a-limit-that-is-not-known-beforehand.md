@@ -9,6 +9,7 @@ is taken out, since the draws were made in its order. The executor then gives th
 
 **Test:** The reproduction, and `calls_under_limits.sql`.
 
-**Cost:** The rows are counted on one site. A small limit whose WHERE refuses most drawn values asks for those a few at a time, each time with a round trip.
+**Cost:** The rows are counted on one site. A small limit whose WHERE refuses most drawn values asks for those a few at a time, each time with a round trip:
+refusing 20,000 under LIMIT 1 takes 8 s in a test build, where drawing for a million rows took 1.4 s.
 
 [Some limits](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are still open.

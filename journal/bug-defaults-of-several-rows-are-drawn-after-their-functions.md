@@ -10,3 +10,4 @@ The executor makes the volatile calls of a VALUES row by row.
 **Test:** The reproduction, and `calls_in_turn.sql`.
 
 **Cost:** The statement is bound once more for each default that precedes such a call. Rows whose functions only compute, or call `random` and the like, are not affected.
+300 rows of a function that is affected take 13 s in a test build, and took 2 s. An independent review found that any volatile built-in function had counted.
