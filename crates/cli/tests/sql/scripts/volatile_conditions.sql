@@ -52,8 +52,8 @@ SELECT nextval('s');
 SELECT count(DISTINCT rows), min(n) FROM (
     SELECT string_agg(r::text, ',' ORDER BY r::text) AS rows, count(*) AS n FROM a, r GROUP BY a.id) q;
 
--- Rows that differ only in their padding are not alike.
-CREATE TABLE spread AS SELECT g, rpad('a', 1 + g % 3)::bpchar AS code FROM generate_series(1, 30000) g;
+-- Rows that differ only in their padding are not alike. It takes several batches for two numberings to differ.
+CREATE TABLE spread AS SELECT g, rpad('a', 1 + g % 3)::bpchar AS code FROM generate_series(1, 100000) g;
 CREATE TABLE padded (code bpchar, codes bpchar[]) DISTRIBUTED REPLICATED;
 INSERT INTO padded SELECT CASE WHEN g % 2 = 0 THEN code END, CASE WHEN g % 2 = 1 THEN ARRAY[code] END FROM spread;
 DELETE FROM padded WHERE (SELECT random() * 0 + octet_length(coalesce(code, codes[1]))) = 2;
