@@ -1,9 +1,10 @@
 //! JOIN, with ON, USING or NATURAL. A right join is a left join with its sides swapped.
 
-use expr::{Coercion, Column, CompareOp, Expr};
+use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
-use plan::logical::{JoinKind, Logical};
+use plan::logical::{CteId, JoinKind, Logical};
+use plan::{Columns, WindowFunction};
 
 use super::from::FromItem;
 use crate::binder::Binder;
@@ -143,6 +144,16 @@ impl Binder<'_> {
         // An outer join cannot be filtered afterwards, so each subquery is computed beside the side that it asks about.
         let mut about_both = Vec::new();
         for conjunct in with_subqueries {
+            // A volatile value may be the guard of a subquery, which must then come after it.
+            let is_of_pairs = |id: &ColumnId| {
+                let needed =
+                    self.deferred[id].exprs().into_iter().flat_map(|it| self.columns_needed_by(it)).collect_vec();
+                [&left, &right].iter().all(|side| side.outputs().iter().any(|output| needed.contains(&output.id)))
+            };
+            if self.operands_of(&conjunct).iter().any(is_of_pairs) {
+                about_both.push(conjunct);
+                continue;
+            }
             let mut is_placed = true;
             for column in self.deferred_in(&conjunct) {
                 let needed = self.columns_needed_by(&column);
@@ -155,14 +166,40 @@ impl Binder<'_> {
             }
             if is_placed { plain.push(conjunct) } else { about_both.push(conjunct) }
         }
+        // A subquery draws for its outer rows in their order, which only the filter of an inner join can keep.
+        let is_in_subquery = self.levels.len() > 1;
+        if kind == JoinKind::Full && is_in_subquery {
+            about_both.extend(plain.extract_if(.., |part| part.moves_sequence()));
+        }
         if about_both.is_empty() {
             Ok(left.join(kind, right, Expr::all(plain)))
         } else if kind == JoinKind::Left {
             let lateral = self.filter(right, Expr::all([plain, about_both].concat()))?;
             Ok(left.join(kind, lateral, Expr::TRUE))
         } else {
-            Err(SqlError::unsupported("FULL JOIN on a subquery about both sides"))
+            self.full_join_by_pairs(left, right, Expr::all([plain, about_both].concat()))
         }
+    }
+
+    /// A join's condition cannot hold a value that is computed once for each pair of rows. So both sides are numbered and
+    /// stored, an inner join finds the numbers of the pairs that match, and the full join is made on those.
+    fn full_join_by_pairs(&mut self, left: Logical, right: Logical, condition: Expr) -> Result<Logical> {
+        let mut definitions = Vec::new();
+        let [(left, left_number), (right, right_number)] = [left, right].map(|side| {
+            let (side, number) = self.number_rows(side, WindowFunction::RowNumber, Vec::new(), Vec::new());
+            let (definition, renamed) = side.duplicate(&mut self.columns);
+            let columns = side.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+            let cte = self.columns.add_cte();
+            definitions.push((cte, definition));
+            (Logical::CteScan { cte, columns }, number)
+        });
+        let pairs = self.filter(left.clone().join(JoinKind::Inner, right.clone(), Expr::TRUE), condition)?;
+        let (pairs, numbers) = self.project(pairs, [("left", left_number.clone()), ("right", right_number.clone())])?;
+        let (pairs, renamed) = pairs.duplicate(&mut self.columns);
+        let is_pair_of = |side: usize, number| expr::compare(CompareOp::Eq, renamed[&numbers[side].id].into(), number);
+        let left = left.join(JoinKind::Left, pairs, is_pair_of(0, left_number)?);
+        let joined = left.join(JoinKind::Full, right, is_pair_of(1, right_number)?);
+        Ok(definitions.into_iter().rfold(joined, |body, (cte, definition)| body.after(cte, definition)))
     }
 }
 
@@ -182,26 +219,46 @@ fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {
 
 impl Presence {
     /// Makes the marker beneath the lowest of the outer joins that may put NULLs in the place of its FROM item.
-    pub(super) fn add_to(&self, plan: &mut Logical) -> Result<()> {
-        self.add_beneath(plan, self.outer_joins)
+    pub(super) fn add_to(&self, plan: &mut Logical, columns: &mut Columns) -> Result<()> {
+        self.add_beneath(plan, self.outer_joins, columns).map(drop)
     }
 
-    fn add_beneath(&self, plan: &mut Logical, outer_joins: usize) -> Result<()> {
+    /// If the item is in a stored side of a full join, returns the marker that the side's definition has yet to make.
+    fn add_beneath(
+        &self,
+        plan: &mut Logical,
+        outer_joins: usize,
+        columns: &mut Columns,
+    ) -> Result<Option<(CteId, Presence)>> {
         match plan {
             _ if outer_joins == 0 => {
                 *plan = std::mem::replace(plan, Logical::unit()).extend(vec![(self.marker, Expr::TRUE)]);
-                Ok(())
+                Ok(None)
             }
             Logical::Join { kind, left, .. } if left.outputs().contains(&self.anchor) => {
-                self.add_beneath(left, outer_joins - usize::from(*kind == JoinKind::Full))
+                self.add_beneath(left, outer_joins - usize::from(*kind == JoinKind::Full), columns)
             }
             Logical::Join { kind, right, .. } => {
-                self.add_beneath(right, outer_joins - usize::from(matches!(kind, JoinKind::Left | JoinKind::Full)))
+                let is_outer = matches!(kind, JoinKind::Left | JoinKind::Full);
+                self.add_beneath(right, outer_joins - usize::from(is_outer), columns)
             }
-            Logical::Filter { input, .. } => self.add_beneath(input, outer_joins),
+            Logical::Filter { input, .. } | Logical::Window { input, .. } => {
+                self.add_beneath(input, outer_joins, columns)
+            }
+            Logical::With { cte, definition, body } => match self.add_beneath(body, outer_joins, columns)? {
+                Some((side, stored)) if side == *cte => stored.add_beneath(definition, stored.outer_joins, columns),
+                other => Ok(other),
+            },
+            Logical::CteScan { cte, columns: read }
+                if let Some(&(_, id)) = read.iter().find(|(own, _)| *own == self.anchor) =>
+            {
+                let marker = columns.add_like(self.marker);
+                read.push((self.marker, marker.id));
+                Ok(Some((*cte, Presence { marker, anchor: Column { id, ..self.anchor }, outer_joins })))
+            }
             Logical::Project { input, exprs } => {
                 exprs.push((self.marker, self.marker.into()));
-                self.add_beneath(input, outer_joins)
+                self.add_beneath(input, outer_joins, columns)
             }
             _ => Err(SqlError::internal("a FROM item is under fewer outer joins than were counted")),
         }
