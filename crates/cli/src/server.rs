@@ -28,6 +28,8 @@ pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
 const MOST_SESSION_THREADS: usize = 8;
+/// Long work leaves the sessions' threads, and each that leaves must be replaced. So this is more than all sessions need.
+const MOST_ABSENT_THREADS: usize = 8192;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -105,7 +107,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
-    let sessions = runtime("session", threads).build()?;
+    let sessions = runtime("session", threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;

@@ -11,6 +11,7 @@ use plan::{FileVersion, LoadFile, bucket_and_key};
 
 use crate::bucket::{Access, Key, ObjectReader};
 use crate::folder::{LoadFolder, changed, unreadable, version_of};
+use crate::folder_threads::close_later;
 
 const GZIP: &[u8] = b"\x1f\x8b";
 const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
@@ -26,6 +27,15 @@ pub(crate) struct OpenFile {
 enum Content {
     Local(File),
     Remote(Box<ObjectReader>),
+    Closed,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let Content::Local(file) = std::mem::replace(&mut self.content, Content::Closed) {
+            close_later(file);
+        }
+    }
 }
 
 impl OpenFile {
@@ -42,11 +52,14 @@ impl OpenFile {
     }
 
     pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
+        // A file may be read for long without giving a row.
+        memory::pause()?;
         match &self.content {
             Content::Local(file) => file
                 .read_exact_at(buffer, position)
                 .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error)))),
             Content::Remote(object) => object.read_at(position, buffer),
+            Content::Closed => unreachable!("a file is closed only as it is dropped"),
         }
     }
 

@@ -8,7 +8,6 @@ use memory::Broker;
 use model::call::Address;
 use model::config::ClusterConfig;
 
-use crate::plan_queue::PlanQueue;
 use crate::registry::QueryRegistry;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
@@ -25,7 +24,6 @@ pub struct Dispatcher {
     pub(crate) network: Arc<Network>,
     /// Where segments send this coordinator their rows.
     pub(crate) address: Address,
-    pub(crate) plan_queue: PlanQueue,
     pub(crate) sequences: Arc<SequenceServer>,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
@@ -42,7 +40,6 @@ impl Dispatcher {
             config,
             network,
             address,
-            plan_queue: PlanQueue::new(),
             probe_turns: tokio::sync::Semaphore::new(1),
         }
     }

@@ -13,7 +13,7 @@
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
-//! | `statistics`, `copy_files`, `plan_queue` | fetch what the planner needs, and give it a thread |
+//! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
 //! | `read_view` | says what one statement sees |
 //! | `sequences` | answers the sites of a query when they use a sequence |
 //! | `dispatcher` | holds what the queries of one coordinator share |
@@ -23,7 +23,7 @@ mod copy_files;
 mod dispatcher;
 mod format;
 mod outlet;
-mod plan_queue;
+mod preemption;
 mod probes;
 mod query;
 mod read_view;
@@ -40,6 +40,7 @@ mod status;
 pub use attempt::Finished;
 pub use dispatcher::Dispatcher;
 pub use outlet::Resumption;
+pub use preemption::{Task, preemptible};
 pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, UnconfirmedKeys, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};

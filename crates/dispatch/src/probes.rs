@@ -102,9 +102,9 @@ impl Dispatch {
             Some(current) => Ok(current.clone()),
             None => planner::rewritten(self.query.clone(), &self.context, options),
         };
-        let (mut prober, prober_memory) = self.run_planner(|| rewritten().map(Prober::new)).await?;
+        let (mut prober, prober_memory) = self.run_planner(|| rewritten().map(Prober::new))?;
         let mut ran_out_of_time = false;
-        while let (Some((probe, query)), _memory) = self.run_planner(|| Ok(prober.next_probe(rules))).await? {
+        while let (Some((probe, query)), _memory) = self.run_planner(|| Ok(prober.next_probe(rules)))? {
             let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
             match tokio::time::timeout(budget, self.is_empty(options, &query)).await {
                 Ok(Ok(true)) => prober.note_empty(probe),
@@ -115,7 +115,7 @@ impl Dispatch {
                 }
             }
         }
-        let (smaller, _) = self.run_planner(|| Ok(prober.into_smaller_plan(rules))).await?;
+        let (smaller, _) = self.run_planner(|| Ok(prober.into_smaller_plan(rules)))?;
         Ok(Round { smaller: smaller.map(|plan| (plan, prober_memory)), ran_out_of_time })
     }
 

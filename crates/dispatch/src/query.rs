@@ -289,15 +289,15 @@ impl Dispatch {
             },
         };
         if let Some(rewritten) = rewritten {
-            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
+            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment));
         }
         let query = Box::pin(self.with_files(segments)).await?;
-        self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
+        self.run_planner(|| planner::plan(query.into_owned(), &environment))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.
-    pub(crate) async fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
-        self.dispatcher.plan_queue.run(&self.query, || self.memory.reservation().weigh(work)).await
+    pub(crate) fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        self.memory.reservation().weigh(work)
     }
 
     pub(crate) async fn statistics(&self) -> HashMap<model::ObjectId, Arc<TableStatistics>> {

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
 use model::{Batch, ColumnNumber, ObjectId, Result, Type, Value};
 use tokio::sync::mpsc;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::outlet::Outlet;
+use crate::preemption::Task;
 
 /// So much of a result is held back. Until its first row has gone to the client, a query can simply start again.
 const HELD_BACK_BYTES: usize = 1 << 20;
@@ -133,7 +133,7 @@ pub struct Rows {
 
 enum RowsState {
     Finished(Spool),
-    Running { pieces: mpsc::Receiver<Piece>, query: AbortOnDropHandle<Result<()>>, _memory: Reservation },
+    Running { pieces: mpsc::Receiver<Piece>, query: Task<Result<()>>, _memory: Reservation },
     Ended(Result<()>),
 }
 
@@ -153,12 +153,8 @@ impl Rows {
     {
         let _memory = account.require(RUNNING_BYTES)?;
         let (sender, pieces) = mpsc::channel(1);
-        let query = tokio::spawn(query(Outlet::new(sender, fields.len(), account)));
-        Ok(Self::new(
-            fields,
-            RowsState::Running { pieces, query: AbortOnDropHandle::new(query), _memory },
-            Some(account.clone()),
-        ))
+        let query = Task::spawn(account, query(Outlet::new(sender, fields.len(), account)));
+        Ok(Self::new(fields, RowsState::Running { pieces, query, _memory }, Some(account.clone())))
     }
 
     pub fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use model::catalog::{Run, SequenceOperation};
 use model::{ObjectId, Result, Rules};
 
+use crate::Sleep;
 use crate::system::System;
 use crate::time::parse_datetime::Now;
 use crate::time::zone::Zone;
-use crate::{Sleep, Wanted};
 
 /// It is the same on every site of a query.
 #[derive(Clone, Debug, Default)]
@@ -26,7 +26,6 @@ pub struct Context {
     pub system: Option<Arc<dyn System>>,
     /// And these, which each site makes for itself when it starts to run a plan.
     pub sleep: Option<Arc<Sleep>>,
-    pub wanted: Wanted,
     pub sequences: Option<Arc<dyn Sequences>>,
 }
 
@@ -49,7 +48,6 @@ pub(crate) struct Clock {
     pub is_day_first: bool,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
-    pub wanted: Wanted,
     pub transaction_start: i64,
     pub statement_start: i64,
     pub system: Option<Arc<dyn System>>,
@@ -62,10 +60,9 @@ impl Clock {
         let &Context { is_day_first, transaction_start, statement_start, .. } = context;
         let system = context.system.clone();
         let sleep = context.sleep.clone();
-        let wanted = context.wanted.clone();
         let sequences = context.sequences.clone();
         let rules = context.rules.clone();
-        Ok(Self { zone, is_day_first, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
+        Ok(Self { zone, is_day_first, rules, transaction_start, statement_start, system, sleep, sequences })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

@@ -28,7 +28,8 @@ pub enum CompareOp {
     NotDistinct,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, Eq, Hash)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "it compares just what the derived one would")]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -96,6 +97,37 @@ impl Clone for Expr {
     }
 }
 
+/// Seeking each expression among all the others is how a long statement becomes slow, so this is where one is preempted.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        memory::checkpoint();
+        match self {
+            Expr::Column(column) => matches!(other, Expr::Column(other) if column == other),
+            Expr::Literal(value, ty) => matches!(other, Expr::Literal(a, b) if (value, ty) == (a, b)),
+            Expr::Parameter(number, ty) => matches!(other, Expr::Parameter(a, b) if (number, ty) == (a, b)),
+            Expr::Cast { input, to, explicit } => {
+                matches!(other, Expr::Cast { input: a, to: b, explicit: c } if (to, explicit, input) == (b, c, a))
+            }
+            Expr::Call { name, args, ty } => {
+                matches!(other, Expr::Call { name: a, args: b, ty: c } if (name, ty, args) == (a, c, b))
+            }
+            Expr::SystemFunctionCall { function, args, ty } => {
+                matches!(other, Expr::SystemFunctionCall { function: a, args: b, ty: c } if (function, ty, args) == (a, c, b))
+            }
+            Expr::Compare(op, left, right) => matches!(other, Expr::Compare(a, b, c) if (op, left, right) == (a, b, c)),
+            Expr::And(parts) => matches!(other, Expr::And(others) if parts == others),
+            Expr::Or(parts) => matches!(other, Expr::Or(others) if parts == others),
+            Expr::Not(operand) => matches!(other, Expr::Not(other) if operand == other),
+            Expr::IsNull(operand) => matches!(other, Expr::IsNull(other) if operand == other),
+            Expr::InList(sought, items) => matches!(other, Expr::InList(a, b) if (sought, items) == (a, b)),
+            Expr::Case { branches, otherwise } => {
+                matches!(other, Expr::Case { branches: a, otherwise: b } if (branches, otherwise) == (a, b))
+            }
+            Expr::Coalesce(args) => matches!(other, Expr::Coalesce(others) if args == others),
+        }
+    }
+}
+
 impl From<Column> for Expr {
     fn from(column: Column) -> Self {
         Expr::Column(column)
@@ -148,6 +180,7 @@ impl Expr {
     }
 
     pub fn children(&self) -> Vec<&Expr> {
+        memory::checkpoint();
         match self {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
@@ -165,6 +198,7 @@ impl Expr {
     }
 
     pub fn children_mut(&mut self) -> Vec<&mut Expr> {
+        memory::checkpoint();
         match self {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],

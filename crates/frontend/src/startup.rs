@@ -73,7 +73,9 @@ impl Greeted {
         let watch = end_if_abandoned(session.handle().clone(), socket, standby, warehouse);
         let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
         let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
-        Conversation::new(session, Wire { incoming, outgoing }, lease).run().await;
+        let account = session.memory().clone();
+        let conversation = Conversation::new(session, Wire { incoming, outgoing }, lease);
+        session::preemptible(account, Box::pin(conversation.run())).await;
     }
 }
 

@@ -294,9 +294,16 @@ impl Account {
         self.cancellation().map_or(Ok(QuerySpeed::Slow), Err)
     }
 
-    /// The query's error, if the broker has cancelled it or the guard has refused it a block.
+    /// The query's error, if the broker has cancelled it, the guard has refused it a block, or it was stopped at a
+    /// preemption point.
     pub fn cancellation(&self) -> Option<SqlError> {
-        self.allocations().is_some_and(|allocations| allocations.is_cancelled()).then(|| self.holder.refusal(0))
+        let allocations = self.allocations().filter(|allocations| allocations.is_cancelled())?;
+        Some(allocations.reason().unwrap_or_else(|| self.holder.refusal(0)))
+    }
+
+    /// For a query that has ended, whose account a stuck thread may keep open. It then claims only what it holds.
+    pub fn give_up_minimum(&self) {
+        self.holder.change(None, |holding| holding.minimum = 0);
     }
 
     /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.
@@ -308,7 +315,7 @@ impl Account {
             if line.allocations.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        self.holder.refusal(0)
+        self.cancellation().unwrap_or_else(|| self.holder.refusal(0))
     }
 
     pub fn reservation(&self) -> Reservation {

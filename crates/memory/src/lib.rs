@@ -16,6 +16,8 @@
 //! | syntax trees and plans | `weighing`: measured as they grow |
 //!
 //! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.
+//!
+//! Work that may be unwound for want of memory may also be stopped by a cancel, or made to wait: see `preemption`.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -36,10 +38,13 @@ mod ledger;
 mod owners;
 pub mod packing;
 mod paging;
+mod preemption;
 mod refusal;
 mod spill;
 mod spill_area;
+mod stack;
 mod step;
+mod turns;
 mod weighing;
 
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
@@ -49,7 +54,10 @@ pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
+pub use preemption::{Interest, ThreadPool, Wanted, keep_waiting, pause, preemption_point, watching};
 pub use refusal::{refusable, sharing_state};
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillReader, SpillWriter};
+pub use stack::trim_stack;
 pub use step::{OVERSIZE_BYTES, make_room};
+pub use turns::allow_turns;
 pub use weighing::{checkpoint, reserve_ahead};

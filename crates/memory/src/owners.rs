@@ -11,9 +11,11 @@
 
 use std::cell::Cell;
 use std::ptr::{null, null_mut};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use model::SqlError;
 
 const SAMPLE_BYTES: usize = 64 << 10;
 
@@ -64,6 +66,8 @@ pub(crate) struct QueryAllocations {
     is_cancelled: AtomicBool,
     /// What it would have held, had it not been cancelled.
     wanted: AtomicUsize,
+    /// Why it was cancelled, unless that was for want of memory.
+    reason: OnceLock<SqlError>,
 }
 
 impl QueryAllocations {
@@ -84,6 +88,18 @@ impl QueryAllocations {
     pub(crate) fn cancel(&self, more: usize) {
         self.wanted.fetch_max(self.bytes() + more, Relaxed);
         self.is_cancelled.store(true, SeqCst);
+    }
+
+    /// Marks the query as failed for another reason, unless it has already failed.
+    pub(crate) fn stop(&self, reason: SqlError) {
+        if !self.is_cancelled() {
+            self.reason.get_or_init(|| reason);
+            self.is_cancelled.store(true, SeqCst);
+        }
+    }
+
+    pub(crate) fn reason(&self) -> Option<SqlError> {
+        charge_to_process(|| self.reason.get().cloned())
     }
 
     pub(crate) fn is_cancelled(&self) -> bool {

@@ -112,7 +112,7 @@ pub(crate) fn stop_seeking() {
     GRANTED.set(None);
 }
 
-fn unwind_if_cancelled() {
+pub(crate) fn unwind_if_cancelled() {
     if owners::is_payer_cancelled() && !std::thread::panicking() {
         resume_unwind(Box::new(Refused));
     }

@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use model::{Result, SqlError};
 
-use crate::{Account, Reservation, heap, owners, refusable};
+use crate::owners::QueryAllocations;
+use crate::{Account, Reservation, heap, owners, preemption, refusable};
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
@@ -46,7 +47,7 @@ impl Reservation {
     /// Becomes a reservation for the memory that `work` leaves allocated. It keeps its size until then, so
     /// work without checkpoints can start from an estimate. Calls do not nest.
     pub fn weigh<T>(self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
-        let allocations = Arc::default();
+        let allocations = Arc::<QueryAllocations>::default();
         let baseline = net_bytes();
         NEXT_LOOK.set(Some(baseline + STRIDE.max(self.size() as i64)));
         MEASUREMENT.set(Some(Measurement { reservation: self, baseline }));
@@ -54,7 +55,8 @@ impl Reservation {
         NEXT_LOOK.set(None);
         let mut reservation = MEASUREMENT.take().expect("weighing does not nest").reservation;
         if allocations.is_cancelled() {
-            return Err(reservation.refusal(allocations.wanted().saturating_sub(reservation.size())));
+            let refusal = || reservation.refusal(allocations.wanted().saturating_sub(reservation.size()));
+            return Err(allocations.reason().unwrap_or_else(refusal));
         }
         let made = match outcome.map_err(|unwound| unwound.downcast::<SqlError>()) {
             Ok(made) => made?,
@@ -73,21 +75,28 @@ impl Account {
         if owners::payer().is_some() {
             return refusable(work);
         }
-        let allocations = Arc::default();
+        let allocations = Arc::<QueryAllocations>::default();
         let outcome = catch_unwind(AssertUnwindSafe(|| owners::charging(Some(&allocations), || refusable(work))));
         if allocations.is_cancelled() {
-            return Err(self.reservation().refusal(allocations.wanted()));
+            return Err(allocations.reason().unwrap_or_else(|| self.reservation().refusal(allocations.wanted())));
         }
         outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }
 
-/// Unwinds the work that is being weighed, if there is any and it has outgrown what it may have.
+/// Unwinds the work that is being weighed, if there is any and it has outgrown what it may have. Every so many
+/// calls are also a [`crate::preemption_point`].
 #[inline]
 pub fn checkpoint() {
     if NEXT_LOOK.get().is_some_and(|next| net_bytes() > next) {
         catch_up();
     }
+    preemption::count_checkpoint();
+}
+
+/// What is reserved for the work that is being weighed.
+pub(crate) fn reserved_bytes() -> usize {
+    MEASUREMENT.with_borrow(|measurement| measurement.as_ref().map_or(0, |it| it.reservation.size()))
 }
 
 /// Reserves for a step of the work that has no checkpoints and takes up to `bytes`, such as a call into C.

@@ -113,15 +113,22 @@ impl Guard {
         }
     }
 
-    pub async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Stops such work at its preemption points.
+    pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        memory::watching(&|| self.check(), work)
+    }
+
+    pub async fn run<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let expired = async {
             match self.deadline {
                 Some(deadline) => tokio::time::sleep_until(deadline).await,
                 None => std::future::pending().await,
             }
         };
-        let interrupted = async { self.interruption.wait_for(Option::is_some).await.ok()?.clone() };
+        let mut interruption = self.interruption.clone();
+        let interrupted = async { interruption.wait_for(Option::is_some).await.ok()?.clone() };
         let mut work = pin!(work);
+        let mut work = pin!(std::future::poll_fn(|context| self.watch(|| work.as_mut().poll(context))));
         let error = tokio::select! {
             biased;
             Some(error) = interrupted => error,

@@ -336,6 +336,7 @@ impl Logical {
             pairs.iter().map(|(column, _)| *column).collect()
         }
         use Logical::*;
+        memory::checkpoint();
         match self {
             Scan(scan) => firsts(&scan.columns),
             SystemScan(scan) => firsts(&scan.columns),
@@ -367,6 +368,7 @@ macro_rules! inputs {
     ($name:ident $(, $mut:tt)?) => {
         pub fn $name(&$($mut)? self) -> Vec<&$($mut)? Logical> {
             use Logical::*;
+            memory::checkpoint();
             match self {
                 Scan(_) | SystemScan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => Vec::new(),
                 Join { left, right, .. } => vec![left, right],

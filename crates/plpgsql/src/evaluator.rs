@@ -82,7 +82,7 @@ impl Evaluator {
 
     /// Computes or copies values, and fails with 53200 if the process has no room for them.
     pub(crate) fn guarded<T>(&self, work: impl FnOnce(&Context) -> Result<T>) -> Result<T> {
-        self.runtime.memory.guarded(|| work(&self.context))
+        self.runtime.watch(|| self.runtime.memory.guarded(|| work(&self.context)))
     }
 
     /// The one row of a query, or `None` if only a session can compute it.

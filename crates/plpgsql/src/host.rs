@@ -54,6 +54,4 @@ pub trait Host: Send {
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
     fn notice(&mut self, notice: &SqlError);
-    /// Called now and then in a long computation.
-    fn pause(&mut self) -> BoxFuture<'_, Result<()>>;
 }

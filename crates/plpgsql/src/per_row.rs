@@ -4,7 +4,6 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use expr::Context;
 use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, System};
@@ -21,12 +20,10 @@ use crate::runtime::{Notices, Runtime};
 use crate::settings::Settings;
 
 const DEEPEST_RECURSION: usize = 500;
-/// A call holds a thread, and nothing tells it that its cursor has been closed.
-const LONGEST_CALL: Duration = Duration::from_secs(60);
 
 thread_local! {
-    /// How many calls this thread is inside, and when the outermost began.
-    static ACTIVE: Cell<Option<(usize, Instant)>> = const { Cell::new(None) };
+    /// How many calls this thread is inside.
+    static DEPTH: Cell<usize> = const { Cell::new(0) };
 }
 
 /// The system's relations and functions, and the users' functions too.
@@ -67,10 +64,10 @@ impl Routines {
     }
 
     fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
-        struct Restore(Option<(usize, Instant)>);
+        struct Restore(usize);
         impl Drop for Restore {
             fn drop(&mut self) {
-                ACTIVE.set(self.0);
+                DEPTH.set(self.0);
             }
         }
         let catalog = &self.facts.catalog;
@@ -78,13 +75,13 @@ impl Routines {
         if routine.is_security_definer || !routine.settings.is_empty() {
             return Err(SqlError::unsupported("calling a function with SECURITY DEFINER or SET for each row"));
         }
-        let (depth, began) = ACTIVE.get().unwrap_or((0, Instant::now()));
+        let depth = DEPTH.get();
         if depth >= DEEPEST_RECURSION {
             return Err(interpreter::too_deep());
         }
-        let _restore = Restore(ACTIVE.replace(Some((depth + 1, began))));
+        let _restore = Restore(DEPTH.replace(depth + 1));
         let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
-        let mut host = RowHost { evaluator: self.evaluator(), began };
+        let mut host = RowHost { evaluator: self.evaluator() };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
         Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
@@ -132,7 +129,6 @@ impl System for Routines {
 /// It writes nothing, so a subtransaction has nothing to undo.
 struct RowHost {
     evaluator: Arc<Evaluator>,
-    began: Instant,
 }
 
 impl Host for RowHost {
@@ -168,11 +164,5 @@ impl Host for RowHost {
 
     fn notice(&mut self, notice: &SqlError) {
         self.evaluator.tentative.as_ref().unwrap_or(&self.evaluator.runtime.notices).push(notice);
-    }
-
-    fn pause(&mut self) -> BoxFuture<'_, Result<()>> {
-        let message = format!("a function that is called for each row may run for {LONGEST_CALL:?} at most");
-        let too_long = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
-        ready(if self.began.elapsed() < LONGEST_CALL { Ok(()) } else { Err(too_long) }).boxed()
     }
 }

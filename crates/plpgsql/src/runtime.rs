@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
@@ -87,14 +87,13 @@ pub struct Runtime {
     pub notices: Arc<Notices>,
     guard: Guard,
     is_abandoned: AtomicBool,
-    steps: AtomicUsize,
     programs: Mutex<HashMap<usize, Arc<Compiled>>>,
 }
 
 impl Runtime {
     pub fn new(memory: Account, notices: Arc<Notices>, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, steps, programs) = Default::default();
-        Arc::new(Self { memory, notices, guard, is_abandoned, steps, programs })
+        let (is_abandoned, programs) = Default::default();
+        Arc::new(Self { memory, notices, guard, is_abandoned, programs })
     }
 
     /// Stops the calls that a query's tasks are still making.
@@ -102,16 +101,13 @@ impl Runtime {
         self.is_abandoned.store(true, Relaxed);
     }
 
-    /// Counts a step. Now and then it checks that the statement is still wanted, and returns true.
-    pub(crate) fn step(&self) -> Result<bool> {
-        const STEPS_BETWEEN_CHECKS: usize = 128;
-        if !self.steps.fetch_add(1, Relaxed).is_multiple_of(STEPS_BETWEEN_CHECKS) {
-            return Ok(false);
-        }
-        if self.is_abandoned.load(Relaxed) {
-            return Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement was abandoned"));
-        }
-        self.guard.check().map(|()| true)
+    /// Stops the work at a preemption point if the statement is no longer wanted.
+    pub(crate) fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        let check = || match self.is_abandoned.load(Relaxed) {
+            true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement was abandoned")),
+            false => self.guard.check(),
+        };
+        memory::watching(&check, work)
     }
 
     /// Fails if a body's syntax is bad.

@@ -104,7 +104,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
+    answer(&network, &server, |server, call: ListFiles| async move {
+        let folder = server.load_folder.clone();
+        copy::FolderThread::acquire().await.run(move || folder.list(&call.pattern)).await
+    });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)

@@ -19,14 +19,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dispatch::{ClientStream, Delivery, Dispatch, Finished, QueryRecord, QueryState};
+use dispatch::{ClientStream, Delivery, Dispatch, Finished, QueryRecord, QueryState, Task};
 use memory::Reservation;
 use model::{Batch, QueryId, Result, SqlError};
 use monitor::{CopyProgress, Handle};
 use plan::logical::CopyIn;
 use plan::{CopyOptions, LoadFile};
 use tokio::sync::mpsc;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::written::Written;
 
@@ -73,7 +72,7 @@ pub(crate) struct Load<'a> {
 /// A round that has been started.
 struct Round {
     query: QueryId,
-    task: AbortOnDropHandle<Result<Finished>>,
+    task: Task<Result<Finished>>,
 }
 
 /// The client's side of the round that is taking its data.
@@ -198,8 +197,9 @@ impl Load<'_> {
 impl Round {
     fn start(dispatch: Dispatch, client_data: Option<ClientStream>) -> Round {
         let query = dispatch.record.id();
-        let task = tokio::spawn(async move { dispatch.run(&Delivery::Keep, client_data).await });
-        Round { query, task: AbortOnDropHandle::new(task) }
+        let task =
+            Task::spawn(&dispatch.memory.clone(), async move { dispatch.run(&Delivery::Keep, client_data).await });
+        Round { query, task }
     }
 }
 

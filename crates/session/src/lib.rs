@@ -35,7 +35,7 @@ mod written;
 mod xact_id;
 
 pub use copy_in::CopySource;
-pub use dispatch::{Field, Fields, Rows};
+pub use dispatch::{Field, Fields, Rows, preemptible};
 pub use login::{Challenge, Demand, Entry, Login};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use parsing::Script;

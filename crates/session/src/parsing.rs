@@ -65,9 +65,9 @@ impl ParseQueue {
     pub(crate) async fn parse(&self, sql: &str, account: &Account, guard: Guard, has_turn: bool) -> Result<Script> {
         let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
-        let turn = guard.run(async { Ok(self.turn(bytes(TREE_BYTES), has_turn).await) }).await?;
-        let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
-        // A long statement takes seconds, and other sessions' tasks may be queued on this thread.
+        let turn = guard.clone().run(async { Ok(self.turn(bytes(TREE_BYTES), has_turn).await) }).await?;
+        let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| guard.watch(|| sql::parse(sql)));
+        // PostgreSQL's grammar has no preemption points, and takes seconds over a long statement.
         let weighed = if bytes(TREE_BYTES) >= UNIT_BYTES { tokio::task::block_in_place(parse) } else { parse() };
         let (statements, memory) = match weighed {
             Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, account.reservation()),

@@ -20,13 +20,14 @@ use self::claim::Claim;
 use self::file::FileWriter;
 use self::place::{Place, Sink};
 use crate::LoadFolder;
+use crate::folder_threads::close_later;
 
 /// A file ends once it is this large, so that many can read the export at once.
 const FILE_BYTES: u64 = 256 << 20;
 /// What Hadoop's tools wait for.
 const SUCCESS: &str = "_SUCCESS";
 
-/// One writer's share of an export. If that goes to a bucket, every method blocks.
+/// One writer's share of an export. Every method blocks.
 pub struct Exporter {
     export: Export,
     folder: LoadFolder,
@@ -83,6 +84,14 @@ impl Exporter {
 
     fn close(&mut self) -> Result<()> {
         self.file.take().map_or(Ok(()), FileWriter::finish)
+    }
+}
+
+impl Drop for Exporter {
+    fn drop(&mut self) {
+        if plan::bucket_and_key(&self.export.folder).is_none() {
+            self.file.take().into_iter().for_each(close_later);
+        }
     }
 }
 

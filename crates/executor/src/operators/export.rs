@@ -29,7 +29,7 @@ pub fn export(
     let exporter = Exporter::new(export, folder, name, &local.context, memory);
     let shared = Arc::new(tokio::sync::Mutex::new((exporter, input.len())));
     let worker = |mut rows: Rows| {
-        let waiter = Waiter::for_path(&export.folder, memory);
+        let waiter = Waiter::for_path(&export.folder, memory, &local.tasks.wanted);
         let shared = shared.clone();
         let written = written.clone();
         let outputs = outputs.clone();

@@ -22,10 +22,11 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
     let (folder, files) = share_of(local, files)?;
     let memory = local.meter(node).memory.clone();
     let shared = Arc::new((folder, options.clone(), memory.clone()));
+    let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, _) in files {
-            let waiter = Waiter::for_path(&file.version.name, &memory);
+            let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
             // A compressed file has more text than bytes.
             let mut uncounted = file.version.bytes;
             let shared = shared.clone();
@@ -70,10 +71,11 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let Setup { context, memory, .. } = local.setup(node, 1);
     let shared = Arc::new((folder, copy.clone(), context, memory.clone()));
     let mut rejects = Rejects::new(local, node, copy)?;
+    let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, turn) in files {
-            let waiter = Waiter::for_path(&file.version.name, &memory);
+            let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
             let bytes = file.version.bytes / file.readers.len() as u64;
             let shared = shared.clone();
             let open = move || ParquetReader::open(&shared.0, &file, turn, &shared.1, &shared.2, &shared.3);

@@ -1,16 +1,41 @@
-//! Work on a file that may be in a bucket. Waiting for the network there must not hold one of the workers' threads.
+//! Work on a file in a load folder or a bucket. Waiting for its server must not hold one of the workers' threads.
 
-use memory::Account;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use copy::FolderThread;
+use memory::{Account, Wanted};
 use model::Result;
+use parking_lot::Mutex;
+
+/// While work that nobody waits for is stuck with this much memory, no more is begun on a folder.
+const MOST_STRANDED_BYTES: usize = 24 << 20;
+const STRANDED_PAUSE: Duration = Duration::from_millis(20);
+
+/// The work on folders that has begun. Each entry is dead once it has ended.
+static UNDER_WAY: Mutex<Vec<Weak<Work>>> = Mutex::new(Vec::new());
+
+struct Work {
+    memory: Account,
+    wanted: Wanted,
+}
+
+fn stranded_bytes() -> usize {
+    let mut under_way = UNDER_WAY.lock();
+    under_way.retain(|work| work.strong_count() > 0);
+    let stranded = under_way.iter().filter_map(Weak::upgrade).filter(|work| work.wanted.check().is_err());
+    stranded.map(|work| work.memory.held_bytes()).sum()
+}
 
 pub struct Waiter {
-    /// `None` if the file is on this host.
-    memory: Option<Account>,
+    memory: Account,
+    wanted: Wanted,
+    is_in_folder: bool,
 }
 
 impl Waiter {
-    pub fn for_path(path: &str, memory: &Account) -> Self {
-        Self { memory: plan::bucket_and_key(path).map(|_| memory.clone()) }
+    pub fn for_path(path: &str, memory: &Account, wanted: &Wanted) -> Self {
+        Self { memory: memory.clone(), wanted: wanted.clone(), is_in_folder: plan::bucket_and_key(path).is_none() }
     }
 
     /// Lends `state` to work that reads, and returns it with the result.
@@ -28,9 +53,22 @@ impl Waiter {
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let Some(memory) = self.memory.clone() else { return work() };
-        // The runtime's own state is no query's, and must not be unwound.
-        let task = memory::charge_to_process(|| tokio::task::spawn_blocking(move || memory.step(work)));
-        task.await.map_err(interconnect::task_failed)?
+        let own = Arc::new(Work { memory: self.memory.clone(), wanted: self.wanted.clone() });
+        let entry = Arc::downgrade(&own);
+        let is_in_folder = self.is_in_folder;
+        // A bucket's writer shares the runtime's state. A folder's shares nothing.
+        let work = move || if is_in_folder { memory::refusable(work) } else { work() };
+        let work = move || memory::watching(&|| own.wanted.check(), || own.memory.step(work));
+        if !is_in_folder {
+            // The runtime's own state is no query's, and must not be unwound.
+            let task = memory::charge_to_process(|| tokio::task::spawn_blocking(work));
+            return task.await.map_err(interconnect::task_failed)?;
+        }
+        while memory::charge_to_process(stranded_bytes) > MOST_STRANDED_BYTES {
+            tokio::time::sleep(STRANDED_PAUSE).await;
+        }
+        let thread = FolderThread::acquire().await;
+        memory::charge_to_process(|| UNDER_WAY.lock().push(entry));
+        thread.run(work).await
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use expr::{Context, Interest, Sleep};
+use expr::{Context, Sleep};
 use interconnect::Network;
-use memory::Broker;
+use memory::{Account, Broker, Interest};
 use model::{Result, Rule, Site};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
@@ -28,6 +28,15 @@ pub struct Executor {
     broker: Arc<Broker>,
     network: Arc<Network>,
     jobs: Jobs,
+}
+
+/// Admission promises a job's minimum to another as soon as the job ends, even if one of its threads is stuck.
+struct Admitted(Account);
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.0.give_up_minimum();
+    }
 }
 
 impl Executor {
@@ -58,7 +67,8 @@ impl Executor {
         let open_samples = run.sampler(plan, scans, memory.clone())?;
         // The job's memory must be freed when the job ends, even if the samples take longer.
         drop(run);
-        let sampling = self.scheduler.admit(memory).spawn(async move {
+        let interest = Interest::default();
+        let sampling = self.scheduler.admit(memory).while_wanted(interest.wanted()).spawn(async move {
             for sample in open_samples() {
                 sample.add_to(&mut observations).await;
             }
@@ -81,6 +91,7 @@ impl Executor {
             }
         };
         let memory = self.broker.account(minimum, tuning.force_spill);
+        let _admitted = Admitted(memory.clone());
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let sleep = Arc::new(Sleep::default());
         let interest = Interest::default();
@@ -100,11 +111,10 @@ impl Executor {
                 coordinator: address.clone(),
                 network: self.network.clone(),
                 runtime: tokio::runtime::Handle::current(),
-                wanted: interest.wanted(),
             };
             Arc::new(client) as _
         });
-        let context = Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), sequences, rules, ..context };
+        let context = Context { sleep: Some(sleep.clone()), sequences, rules, ..context };
         let local = SiteContext {
             here,
             grid: plan.grid,
@@ -117,7 +127,7 @@ impl Executor {
             unhurried_motions: phases::unhurried_motions(&plan.root),
             partitioned_motions,
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
-            tasks: self.scheduler.admit(memory.clone()),
+            tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
             memory,
             tables,
             load_folder,

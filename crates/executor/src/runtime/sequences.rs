@@ -1,13 +1,12 @@
 //! How `nextval` and its kin reach the coordinator of their query, which knows the session and its rights.
 //!
 //! A batch asks once, for exactly the values that it needs, so none is left over when a statement ends. An expression
-//! cannot give its thread up, so the worker waits for that one round trip.
+//! cannot give its thread up, so the worker waits for that one round trip. If that is slow, its thread leaves the pool.
 
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use expr::Wanted;
 use interconnect::Network;
 use model::call::{Address, Call, Lane};
 use model::catalog::{Run, SequenceOperation};
@@ -36,7 +35,6 @@ pub(super) struct SequenceClient {
     pub coordinator: Address,
     pub network: Arc<Network>,
     pub runtime: Handle,
-    pub wanted: Wanted,
 }
 
 struct AbortOnDrop(AbortHandle);
@@ -60,7 +58,7 @@ impl expr::Sequences for SequenceClient {
             loop {
                 match replies.recv_timeout(PATIENCE) {
                     Ok(reply) => return Ok(reply?),
-                    Err(RecvTimeoutError::Timeout) => self.wanted.check()?,
+                    Err(RecvTimeoutError::Timeout) => memory::keep_waiting()?,
                     Err(RecvTimeoutError::Disconnected) => {
                         return Err(SqlError::interrupted("the process is stopping"));
                     }

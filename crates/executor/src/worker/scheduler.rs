@@ -7,17 +7,20 @@
 //!
 //! A task that gives up its thread comes back to cold caches. So the slice grows with the handicap too, and heavy queries
 //! seldom take turns among themselves. It is cut short when a much lighter query is next.
+//!
+//! A slice ends only between batches. If one batch takes far longer, its thread leaves the pool at a preemption point, and
+//! ends once the batch is done. Another thread takes its place.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
 use futures::FutureExt;
-use memory::Account;
+use memory::{Account, ThreadPool, Wanted};
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
@@ -30,6 +33,8 @@ const HEAVIER_FACTOR: u32 = 3;
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
+/// Well over the longest slice.
+const PATIENCE: Duration = Duration::from_millis(20);
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;
 /// A worker that has had nothing to do for this long gives up the freed memory that it keeps for itself.
@@ -37,6 +42,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 thread_local! {
     static SLICE: RefCell<Option<Slice>> = const { RefCell::new(None) };
+    static HAS_LEFT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The turn of the task that a thread is running.
@@ -86,6 +92,8 @@ struct Pool {
     threads: usize,
     queue: Mutex<Queue>,
     work: Condvar,
+    /// The threads that have left it, and are still at their tasks.
+    absent: AtomicUsize,
     /// The time that tasks have spent ready or running.
     task_nanos: AtomicU64,
     /// The handicap of the task that is due first, for running tasks to read without the lock.
@@ -107,14 +115,14 @@ impl Scheduler {
             threads: threads.max(1),
             queue: Mutex::default(),
             work: Condvar::new(),
+            absent: AtomicUsize::new(0),
             task_nanos: AtomicU64::new(0),
             next_handicap_nanos: AtomicU64::new(u64::MAX),
         });
         for _ in 0..pool.threads {
-            let pool = pool.clone();
-            let thread = std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES);
-            thread.spawn(move || pool.serve()).expect("a starting process can start threads");
+            pool.start_thread().expect("a starting process can start threads");
         }
+        memory::allow_turns(pool.threads);
         Self { pool }
     }
 
@@ -125,7 +133,7 @@ impl Scheduler {
     /// Must be called on a tokio runtime.
     pub fn admit(&self, memory: Account) -> Spawner {
         let usage = Usage { nanos: AtomicU64::new(0), runtime: tokio::runtime::Handle::current() };
-        Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory }
+        Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory, wanted: Wanted::default() }
     }
 }
 
@@ -136,7 +144,29 @@ impl Drop for Scheduler {
     }
 }
 
+/// A pool, as the task that one of its threads is running sees it.
+struct Workers(Arc<Pool>);
+
+impl ThreadPool for Workers {
+    fn patience(&self) -> Duration {
+        PATIENCE
+    }
+
+    fn leave(&self, wait: &mut dyn FnMut()) {
+        if !HAS_LEFT.get() && self.0.start_thread().is_ok() {
+            HAS_LEFT.set(true);
+            self.0.absent.fetch_add(1, Relaxed);
+        }
+        wait();
+    }
+}
+
 impl Pool {
+    fn start_thread(self: &Arc<Self>) -> std::io::Result<()> {
+        let pool = self.clone();
+        std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES).spawn(|| pool.serve()).map(drop)
+    }
+
     fn serve(self: Arc<Self>) {
         memory::share_thread_caches(self.threads);
         while let Some((task, ready_since)) = self.next() {
@@ -148,6 +178,12 @@ impl Pool {
             let end = Instant::now();
             usage.nanos.fetch_add((end - start).as_nanos() as u64, Relaxed);
             self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
+            if HAS_LEFT.get() {
+                self.absent.fetch_sub(1, Relaxed);
+                // If the task has put itself back, it has woken nobody.
+                self.work.notify_one();
+                return;
+            }
         }
     }
 
@@ -200,14 +236,25 @@ pub struct Spawner {
     pool: Arc<Pool>,
     usage: Arc<Usage>,
     memory: Account,
+    pub wanted: Wanted,
 }
 
 impl Spawner {
+    /// Its tasks then stop even in the middle of a batch, once nobody waits for them.
+    pub fn while_wanted(self, wanted: Wanted) -> Self {
+        Self { wanted, ..self }
+    }
+
     /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
         let mut work = Box::pin(work);
         let memory = self.memory.clone();
-        let work = std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context)));
+        let workers = Workers(self.pool.clone());
+        let wanted = self.wanted.clone();
+        let work = std::future::poll_fn(move |context| {
+            let check = || wanted.check();
+            memory.preemptible(&workers, || memory::watching(&check, || memory.step(|| work.poll_unpin(context))))
+        });
         let memory = self.memory.clone();
         let guarded = AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
             let outcome = outcome.unwrap_or_else(|panic| {
@@ -235,7 +282,7 @@ impl Spawner {
     /// is one, since more would only hold more memory.
     pub fn width(&self) -> usize {
         let queue = self.pool.queue.lock();
-        let contenders = self.pool.threads - queue.sleeping + queue.ready.len();
+        let contenders = self.pool.threads - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
         self.pool.threads.div_ceil(contenders.max(1))
     }
 }

@@ -89,7 +89,9 @@ impl PerValue {
         input.rules.record(Rule::DictionaryEvaluation);
         let found = Datum::rows(table.look_up(text.keys())?);
         let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
-        match self.of_null.get_or_init(|| self.apply(Datum::null(Type::Text).array(), input).ok()) {
+        // It is computed outside the lock, at which other workers could not be preempted.
+        let fresh = self.of_null.get().is_none().then(|| self.apply(Datum::null(Type::Text).array(), input).ok());
+        match self.of_null.get_or_init(|| fresh.flatten()) {
             Some(of_null) if of_null.is_null_scalar() => Ok(found),
             Some(of_null) => {
                 merge(vec![(found, nulls.inner().clone()), (of_null.clone(), !nulls.inner())], self.function.ty)

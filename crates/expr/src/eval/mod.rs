@@ -201,6 +201,7 @@ enum Kind {
 
 impl Node {
     fn evaluate(&self, input: &Input) -> Result<Datum> {
+        memory::preemption_point();
         let Some(number) = self.shared_as else { return self.compute(input) };
         if let Some(datum) = input.known.get(number)? {
             return Ok(datum);

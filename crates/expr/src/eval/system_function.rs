@@ -19,6 +19,7 @@ impl SystemFunctionCall {
         let mut answers = Vec::new();
         let mut bytes = 0;
         for row in 0..if scalar { 1 } else { rows } {
+            memory::preemption_point();
             let value = |arg: &Datum| Value::from_array(arg.array(), if arg.is_scalar() { 0 } else { row });
             let values: Vec<_> = args.iter().map(value).collect();
             let answer = memory::sharing_state(|| self.system.call(self.function.id, &values))?;

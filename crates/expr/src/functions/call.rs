@@ -103,7 +103,6 @@ impl Call {
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
-        self.clock.wanted.check()?;
         let result = self.apply_to_batch(args, rows);
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
             compiled.lock().take();
@@ -120,6 +119,7 @@ impl Call {
         }
         let scalar = !overload.is_volatile && args.iter().all(|arg| arg.is_scalar());
         if !scalar
+            && !args.iter().any(is_long_scalar)
             && self.clock.rules.is_enabled(Rule::VectorizedKernels)
             && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args))
         {
@@ -140,6 +140,7 @@ impl Call {
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
         let mut results = Builder::new(self.ty, rows);
         for row in 0..rows {
+            memory::preemption_point();
             if checks_nulls && views.iter().any(|view| view.is_null(row)) {
                 results.push_null()?;
                 continue;
@@ -214,6 +215,12 @@ impl Call {
             }
         }
     }
+}
+
+/// A kernel cannot be preempted, and may read such a value once for each row.
+fn is_long_scalar(arg: &Datum) -> bool {
+    const LONG_BYTES: usize = 16 << 10;
+    arg.is_scalar() && model::batch::flat_bytes(arg.array()) > LONG_BYTES
 }
 
 /// A function's arguments for one row, by position.

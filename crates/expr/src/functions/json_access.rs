@@ -33,12 +33,8 @@ pub const FUNCTIONS: &[Overload] = &[
     writer("jsonb_extract_path_text", &[Jsonb, Text], Text, at_steps).variadic().infallible(),
     function("jsonb_typeof", &[Jsonb], Text, |r| ok(node(r, 0).kind().name())).infallible(),
     function("jsonb_array_length", &[Jsonb], Int4, length),
-    function("@> jsonb_contains", &[Jsonb, Jsonb], Bool, |r| {
-        ok(contains(node(r, 0), node(r, 1), &r.call.clock.wanted)?)
-    }),
-    function("<@ jsonb_contained", &[Jsonb, Jsonb], Bool, |r| {
-        ok(contains(node(r, 1), node(r, 0), &r.call.clock.wanted)?)
-    }),
+    function("@> jsonb_contains", &[Jsonb, Jsonb], Bool, |r| ok(contains(node(r, 0), node(r, 1))?)),
+    function("<@ jsonb_contained", &[Jsonb, Jsonb], Bool, |r| ok(contains(node(r, 1), node(r, 0))?)),
     function("? jsonb_exists", &[Jsonb, Text], Bool, |r| ok(has(node(r, 0), r.bytes(1)))).infallible(),
     function("?| jsonb_exists_any", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.any(|key| has(node(r, 0), key)))),
     function("?& jsonb_exists_all", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.all(|key| has(node(r, 0), key)))),

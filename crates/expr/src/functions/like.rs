@@ -88,6 +88,7 @@ impl Part {
                 (prefix.is_empty() || text.as_bytes().starts_with(prefix)).then(|| &text[prefix.len()..])
             }
             Part::Wild(wanted) => {
+                memory::checkpoint();
                 let mut chars = text.chars();
                 wanted
                     .iter()

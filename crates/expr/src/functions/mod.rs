@@ -21,6 +21,7 @@ mod json_build;
 mod json_change;
 mod json_expand;
 mod like;
+mod long_search;
 mod math;
 pub(crate) mod moments;
 mod positions;

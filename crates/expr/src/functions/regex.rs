@@ -1,10 +1,10 @@
 //! Regular expressions and SIMILAR TO.
 //!
-//! PostgreSQL's dialect is translated for an engine that runs in linear time, so no pattern can hold a worker hostage.
-//! The price is that back-references and look-around are refused.
+//! PostgreSQL's dialect is translated for an engine that runs in time linear in the text. The price is that
+//! back-references and look-around are refused. A search that may still be slow is left to [`super::long_search`].
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
@@ -18,6 +18,7 @@ use regex_automata::{Anchored, Input, MatchKind};
 
 use super::call::{Call, Compiled, Row};
 use super::like::{negated, subject};
+use super::long_search::{Automata, LongSearch};
 use super::regex_dialect::{Dialect, from_similar, invalid};
 use super::string::split;
 use super::submatch::{Groups, Part, Subject};
@@ -38,7 +39,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .sees_padding()
         .kernel(|call, args| match_all(call, args, "i")),
     function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)).sees_padding().means(Meaning::Mismatch),
-    function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
+    function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {
         let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", &r.call.clock.rules);
@@ -80,6 +81,9 @@ pub const FUNCTIONS: &[Overload] = &[
 const CACHE_BYTES: usize = 64 << 10;
 /// What a pattern that is run row by row keeps for a worker. Those of further workers are left to the allocator's count.
 const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
+/// The most that a text's length times an automaton's size may be in a search that cannot be preempted. At worst, such a
+/// search takes some hundredths of a second.
+const MOST_UNBROKEN_WORK: usize = 1 << 27;
 
 struct Pattern {
     first: Regex,
@@ -90,6 +94,11 @@ struct Pattern {
     /// Whether matches are found by testing each character, because they are runs of one class and so tend to be many and short.
     scans_for_class: bool,
     is_global: bool,
+    /// The length of the longest text that `first` and `longest` are used for.
+    short_bytes: usize,
+    /// For longer texts. They are made from `source` when the first is met.
+    automata: OnceLock<Option<Automata>>,
+    source: (String, syntax::Config),
 }
 
 impl Pattern {
@@ -137,19 +146,44 @@ impl Pattern {
         let may_lengthen = !parts.prefers_shortest() && !first_is_longest;
         let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
         let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
-        Ok(Self { first, longest, parts, scans_for_class, is_global })
+        let short_bytes = MOST_UNBROKEN_WORK / first.memory_usage().max(1);
+        let source = (translated, syntax);
+        Ok(Self { first, longest, parts, scans_for_class, is_global, short_bytes, automata: OnceLock::new(), source })
+    }
+
+    /// `None` if the text is short.
+    fn long_search<'a>(&'a self, text: &'a str) -> Option<Box<LongSearch<'a>>> {
+        if text.len() <= self.short_bytes {
+            return None;
+        }
+        // They are made outside the lock, at which other workers could not be preempted.
+        if self.automata.get().is_none() {
+            let automata = Automata::new(&self.source.0, self.source.1);
+            self.automata.get_or_init(|| automata);
+        }
+        Some(Box::new(self.automata.get()?.as_ref()?.search(text)))
+    }
+
+    fn is_match(&self, text: &str) -> bool {
+        self.long_search(text).map_or_else(|| self.first.is_match(text), |mut search| search.is_match())
     }
 
     /// Successive matches from a byte offset. An empty match is allowed right after another match.
     fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
         let class_run = self.parts.as_class_run().filter(|_| self.scans_for_class);
+        let mut long_search = if class_run.is_none() { self.long_search(text) } else { None };
         std::iter::from_fn(move || {
+            memory::preemption_point();
             if let Some((class, most)) = class_run {
                 return class.find(text, from, most).inspect(|found| from = found.end).map(Ok);
             }
             let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
-            let Range { start, end } = self.first.search(&input)?.range();
+            let Range { start, end } = match &mut long_search {
+                Some(search) => search.first(from)?,
+                None => self.first.search(&input)?.range(),
+            };
             let end = match &self.longest {
+                Some(_) if let Some(search) = &mut long_search => Ok(search.longest_end(start)?),
                 Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
                 None if self.parts.prefers_shortest() => Subject::new(text, end).shortest_end(&self.parts, start),
                 None => Ok(end),
@@ -187,7 +221,7 @@ impl Pattern {
 }
 
 fn is_match(r: Row, flags: &str) -> Result<bool> {
-    Ok(compile(r, &[1], flags)?.first.is_match(&*subject(r)))
+    Ok(compile(r, &[1], flags)?.is_match(&subject(r)))
 }
 
 /// The batch gets scratch space of its own. Otherwise workers would take turns at the pattern's for every row.
@@ -199,7 +233,13 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     let texts = args[0].array();
     let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags, &call.clock.rules)).ok()?;
     let mut scratch = pattern.first.create_cache();
-    let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();
+    let mut is_found = |text: &str| {
+        memory::preemption_point();
+        if text.len() > pattern.short_bytes {
+            return pattern.is_match(text);
+        }
+        pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some()
+    };
     let matches =
         BooleanBuffer::collect_bool(texts.len(), |row| !views[0].is_null(row) && is_found(views[0].text(row)));
     Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
@@ -225,7 +265,6 @@ fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<
     if let Some(known) = known.lock().iter().find(|known| known.source == source && known.flags == flags) {
         return Ok(Compiled::Remembered(known.pattern.clone()));
     }
-    r.call.clock.wanted.check()?;
     let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags, rules));
     let pattern = Arc::new(pattern?);
     if let Some(room) = memory::room_to_cache(bytes + SCRATCH_BYTES + source.len() + flags.len()) {
@@ -338,6 +377,7 @@ fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>, out: &mut Vec<
         let mut groups = None;
         let mut template = r.bytes(2);
         while let Some(backslash) = template.iter().position(|&byte| byte == b'\\') {
+            memory::checkpoint();
             append(out, &template[..backslash])?;
             let (inserted, length) = match template.get(backslash + 1) {
                 Some(b'&') => (&text[whole.clone()], 2),

@@ -341,7 +341,7 @@ fn capitalise(bytes: &mut [u8]) {
     }
 }
 
-/// Call before comparing each character of one text with each of another: a row cannot be cancelled halfway.
+/// Call before comparing each character of one text with each of another.
 pub fn check_work(a: &str, b: &str) -> Result<()> {
     const MAX_STEPS: usize = 1 << 30;
     if a.len() * b.len() > MAX_STEPS {
@@ -351,10 +351,20 @@ pub fn check_work(a: &str, b: &str) -> Result<()> {
     }
 }
 
+/// It is called for each character of another text.
+#[inline]
+fn position_in(set: &str, sought: char) -> Option<usize> {
+    const LONG_BYTES: usize = 16;
+    if set.len() > LONG_BYTES {
+        memory::checkpoint();
+    }
+    set.chars().position(|member| member == sought)
+}
+
 fn trimmed(r: Row<'_>) -> Result<impl Fn(char) -> bool> {
     let set = r.text_or(1, " ");
     check_work(r.text(0), set)?;
-    Ok(move |c| set.chars().any(|member| member == c))
+    Ok(move |c| position_in(set, c).is_some())
 }
 
 /// The text, cut to the wanted length, and what makes up the difference.
@@ -393,7 +403,7 @@ fn translate(r: Row) -> Result<Cell> {
     let to = r.text(2);
     check_size(text.len() * to.chars().map(char::len_utf8).max().unwrap_or(1))?;
     check_work(text, from)?;
-    let translated = |c| from.chars().position(|old| old == c).map_or(Some(c), |position| to.chars().nth(position));
+    let translated = |c| position_in(from, c).map_or(Some(c), |position| to.chars().nth(position));
     ok(text.chars().filter_map(translated).collect::<String>())
 }
 

@@ -405,6 +405,7 @@ impl<'t> Subject<'t> {
 
     #[inline]
     fn spend(&self, steps: usize) -> Result<()> {
+        memory::checkpoint();
         self.steps.set(self.steps.get() + steps);
         if self.steps.get() > MOST_STEPS {
             let message = "invalid regular expression: regular expression is too complex for a text this long";

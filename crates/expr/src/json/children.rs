@@ -44,6 +44,8 @@ impl<'a> Children<'a> {
 
     fn read_block(&mut self) -> Option<()> {
         let rest = self.text.get(self.block_end..).filter(|rest| !rest.is_empty())?;
+        // Whatever is slow on a document reads it many times.
+        memory::checkpoint();
         self.block_end += BLOCK_BYTES;
         let block = rest.first_chunk().map_or_else(|| Block::padded(rest), Block::new);
         let quotes = block.find(b'"') & !self.escaped(block.find(b'\\'));

@@ -29,7 +29,7 @@ fn null_value(what: &str) -> SqlError {
 impl Interpreter<'_> {
     fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
         on_a_deep_stack(self.memory(), async move {
-            self.tick().await?;
+            self.host.runtime().watch(memory::pause)?;
             for step in steps {
                 match self.step(&step.statement).await {
                     Ok(Flow::Next) => {}
@@ -39,10 +39,6 @@ impl Interpreter<'_> {
             }
             Ok(Flow::Next)
         })
-    }
-
-    async fn tick(&mut self) -> Result<()> {
-        if self.host.runtime().step()? { self.host.pause().await } else { Ok(()) }
     }
 
     /// Only the innermost place is kept.

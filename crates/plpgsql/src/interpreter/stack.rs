@@ -70,6 +70,8 @@ pub(super) fn on_a_deep_stack<'a, T: 'a, E: From<SqlError> + 'a>(
             work.as_mut().poll(task)
         };
         if before <= SHALLOW_BYTES && used > SHALLOW_BYTES {
+            // What a deep expression has left here could not be given back from the other segment.
+            memory::trim_stack();
             stacker::grow(SEGMENT_BYTES, poll)
         } else {
             stacker::maybe_grow(RED_ZONE_BYTES, SEGMENT_BYTES, poll)

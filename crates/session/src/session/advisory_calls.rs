@@ -53,7 +53,9 @@ impl Session {
             if args.iter().any(|arg| !arg.columns().is_empty()) {
                 return Err(misplaced());
             }
-            let args = args.iter().map(|arg| expr::evaluate_constant(arg, &context)).collect::<Result<Vec<_>>>()?;
+            let args = self.memory.guarded(|| {
+                args.iter().map(|arg| expr::evaluate_constant(arg, &context)).collect::<Result<Vec<_>>>()
+            })?;
             let result = match self.advisory_call(&function.name, &args).await? {
                 None => Value::Null,
                 Some(_) if call.ty() == Type::Void => Value::Text(String::new()),

@@ -334,10 +334,7 @@ impl Session {
         let mut shortage = None;
         let bound = self.memory.reservation().weigh(|| {
             let supply = provisions.supply(txn);
-            // The binder computes some constants itself, such as a LIMIT, and never waits meanwhile.
-            let guard = self.guard();
-            let wanted = expr::Wanted::until_fails(move || guard.check());
-            let context = expr::Context { wanted, ..self.context_at(view) };
+            let context = self.context_at(view);
             let environment = Environment { session: self, supply, view, context };
             let bound = sql::bind(parsed, &environment, parameters);
             shortage = environment.supply.shortage();
@@ -403,7 +400,7 @@ impl Session {
         }
         let coerce = |((value, from), &to)| {
             let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
-            Ok((expr::evaluate_constant(&coerced, &self.context)?, coerced.ty()))
+            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &self.context))?, coerced.ty()))
         };
         arguments.into_iter().zip(types).map(coerce).collect()
     }

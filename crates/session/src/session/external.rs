@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use copy::{Exporter, LoadFolder};
+use copy::{Exporter, FolderThread, LoadFolder};
 use dispatch::{Delivery, Dispatch, Finished, ReadView, Rows, fields};
 use model::{HostId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -72,7 +72,8 @@ impl Session {
         drafts.names = finished.reports.iter().flat_map(|(_, report)| report.exported.clone()).collect();
         if drafts.names.is_empty() {
             // Whoever reads the folder learns the columns from it.
-            drafts.names = blocking(move || without_rows.lock().finish_with_a_file()).await?;
+            drafts.names =
+                Thread::acquire(&drafts.export).await.run(move || without_rows.lock().finish_with_a_file()).await?;
         }
         Ok((finished, drafts))
     }
@@ -86,16 +87,17 @@ impl Session {
         while let Some(batch) = rows.next(model::batch::BATCH_ROWS).await? {
             count += batch.rows() as u64;
             let exporter = exporter.clone();
-            blocking(move || exporter.lock().write(&batch)).await?;
+            Thread::acquire(&drafts.export).await.run(move || exporter.lock().write(&batch)).await?;
         }
-        drafts.names = blocking(move || exporter.lock().finish_with_a_file()).await?;
+        drafts.names = Thread::acquire(&drafts.export).await.run(move || exporter.lock().finish_with_a_file()).await?;
         self.publish(drafts).await.map(|()| count)
     }
 
     pub(super) async fn publish(&mut self, drafts: Drafts) -> Result<()> {
+        let thread = Thread::acquire(&drafts.export).await;
         self.guard.check()?;
         self.guard.defer_interruptions(true);
-        let outcome = drafts.publish().await;
+        let outcome = drafts.publish(thread).await;
         // A routine has more to do, and must be stoppable. A client's statement has only its result left to send.
         self.guard.defer_interruptions(!self.routines.is_running());
         outcome?;
@@ -147,24 +149,32 @@ impl Drafts {
         }
         // Every host sees the same there.
         let folder = LoadFolder { host: HostId(0), path: config.load_folder.clone() };
-        blocking(move || {
-            copy::begin_export(&export, &folder).map(|()| Self { export, folder, names: Vec::new(), is_removed: false })
-        })
-        .await
+        Thread::acquire(&export)
+            .await
+            .run(move || {
+                copy::begin_export(&export, &folder).map(|()| Self {
+                    export,
+                    folder,
+                    names: Vec::new(),
+                    is_removed: false,
+                })
+            })
+            .await
     }
 
     fn exporter(&self, context: &expr::Context, memory: &memory::Account) -> Arc<Mutex<Exporter>> {
         Arc::new(Mutex::new(Exporter::new(&self.export, &self.folder, "coordinator".to_owned(), context, memory)))
     }
 
-    async fn publish(mut self) -> Result<()> {
-        blocking(move || {
-            copy::publish_export(&self.export, &self.folder, &self.names)?;
-            self.is_removed = copy::remove_drafts(&self.export, &self.folder).is_ok();
-            drop(self);
-            Ok(())
-        })
-        .await
+    async fn publish(mut self, thread: Thread) -> Result<()> {
+        thread
+            .run(move || {
+                copy::publish_export(&self.export, &self.folder, &self.names)?;
+                self.is_removed = copy::remove_drafts(&self.export, &self.folder).is_ok();
+                drop(self);
+                Ok(())
+            })
+            .await
     }
 }
 
@@ -173,12 +183,31 @@ impl Drop for Drafts {
         if !self.is_removed {
             let export = self.export.clone();
             let folder = self.folder.clone();
-            tokio::task::spawn_blocking(move || copy::remove_drafts(&export, &folder));
+            tokio::spawn(async move {
+                Thread::acquire(&export).await.run(move || copy::remove_drafts(&export, &folder)).await
+            });
         }
     }
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let outcome = tokio::task::spawn_blocking(work).await;
-    outcome.map_err(interconnect::task_failed)?
+/// Where one step of an export blocks. A bucket answers or fails in time, but a folder may hang for ever.
+enum Thread {
+    ForFolder(FolderThread),
+    ForBucket,
+}
+
+impl Thread {
+    async fn acquire(export: &Export) -> Self {
+        match bucket_and_key(&export.folder) {
+            Some(_) => Self::ForBucket,
+            None => Self::ForFolder(FolderThread::acquire().await),
+        }
+    }
+
+    async fn run<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        match self {
+            Self::ForFolder(thread) => thread.run(work).await,
+            Self::ForBucket => tokio::task::spawn_blocking(work).await.map_err(interconnect::task_failed)?,
+        }
+    }
 }

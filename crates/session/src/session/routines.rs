@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
 use model::catalog::{Catalog, CatalogChange, Routine, Volatility};
@@ -483,10 +482,6 @@ impl Host for SessionHost<'_> {
 
     fn notice(&mut self, notice: &SqlError) {
         self.session.routines.notices.push(notice);
-    }
-
-    fn pause(&mut self) -> BoxFuture<'_, Result<()>> {
-        tokio::task::yield_now().map(Ok).boxed()
     }
 }
 
