@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::query::has_routine;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
 use crate::rows::{Delivery, Fields, Rows, Spool};
@@ -172,7 +173,8 @@ impl Attempt<'_> {
         if segments.is_empty() {
             return Ok(None);
         }
-        let work = Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64);
+        let work =
+            Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
         let demand = Demand { memory, work, is_load: self.is_load, blocks_others: false, is_probe: self.is_probe };
         let ReadView { leader, snapshot, txn, .. } = self.view;
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
@@ -324,4 +326,25 @@ impl Participants {
 
 fn has_long_plan(job: &Job) -> bool {
     job.plan_bytes > LONG_PLAN_BYTES
+}
+
+/// The least that the coordinator will spend in users' functions, while the query keeps its memory on the segments.
+fn interpreting_time(plan: &Plan) -> Duration {
+    const NANOS_PER_CALL: f64 = 10_000.0;
+    let mut calls = 0.0;
+    plan.root.visit(&mut |node| {
+        let is_interpreted = match &node.operator {
+            Operator::Filter(predicate) => has_routine(predicate),
+            Operator::Project(exprs) => exprs.iter().any(|(_, expr)| has_routine(expr)),
+            Operator::Join(join) => join.residual.iter().any(has_routine),
+            Operator::Sort { keys, .. } => keys.iter().any(|key| has_routine(&key.expr)),
+            Operator::Window(window) => window.exprs().into_iter().any(has_routine),
+            Operator::Aggregate { aggregates, .. } => aggregates.iter().flat_map(|(_, it)| it.exprs()).any(has_routine),
+            _ => false,
+        };
+        if is_interpreted {
+            calls += node.inputs.iter().map(|input| input.estimated_rows).sum::<f64>();
+        }
+    });
+    Duration::from_nanos((calls * NANOS_PER_CALL) as u64)
 }

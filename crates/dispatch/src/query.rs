@@ -448,10 +448,15 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
 
 fn calls_routine(root: &Logical) -> bool {
     let mut found = false;
-    let mut note = |part: &Expr| {
+    root.visit(&mut |node| found |= node.exprs().into_iter().any(has_routine));
+    found
+}
+
+pub(crate) fn has_routine(expr: &Expr) -> bool {
+    let mut found = false;
+    expr.visit(&mut |part| {
         found |= matches!(part, Expr::SystemFunctionCall { function, .. }
             if matches!(function.id, FunctionId::ROUTINE | FunctionId::FAILURE));
-    };
-    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    });
     found
 }

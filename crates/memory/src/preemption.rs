@@ -23,6 +23,8 @@ use crate::{Account, Reservation, charge_to_process, heap, owners, refusal, stac
 /// Some kernels' coarse clock is as fine as the other.
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 const CHECKPOINTS_PER_POINT: u32 = 64;
+/// A client that has had fewer turns than this may well be running an ordinary statement.
+const BRIEF_TURNS: u32 = 4;
 
 /// Threads that many tasks share.
 pub trait ThreadPool {
@@ -190,8 +192,10 @@ impl Stretch<'_> {
             return Ok(());
         }
         let turn = turn.get_or_insert_with(Turn::new);
+        let is_brief = turn.count < BRIEF_TURNS;
         let mut outcome = Ok(());
-        self.pool.leave(&mut || outcome = turn.wait(|| self.reserve_for_waiting(payers_bytes), check_is_wanted));
+        self.pool
+            .leave(&mut || outcome = turn.wait(|| self.reserve_for_waiting(payers_bytes, is_brief), check_is_wanted));
         outcome
     }
 
@@ -202,11 +206,20 @@ impl Stretch<'_> {
         now - first >= self.pool.patience()
     }
 
-    fn reserve_for_waiting(&self, payers_bytes: usize) -> Result<Reservation> {
+    fn reserve_for_waiting(&self, payers_bytes: usize, is_brief: bool) -> Result<Reservation> {
         shed_freed_pages();
+        let stack = self.stack.bytes_in_use();
         // The ledger sees a query's blocks by itself, but not a session's.
-        let blocks = if self.account.allocations().is_some() { 0 } else { payers_bytes };
-        self.account.require(self.stack.bytes_used_since() + blocks.saturating_sub(weighing::reserved_bytes()))
+        if self.account.allocations().is_some() {
+            return self.account.require(stack);
+        }
+        let bytes = stack + payers_bytes.saturating_sub(weighing::reserved_bytes());
+        if is_brief {
+            return self.account.require(bytes);
+        }
+        // Endless work must leave room for other clients' ordinary statements.
+        let mut reservation = self.account.reservation();
+        if reservation.try_hoard(bytes) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 }
 

@@ -23,14 +23,13 @@ impl Mark {
         Self { address: std::hint::black_box(&raw const left).addr(), left }
     }
 
-    /// By the calls that have begun since the mark was made.
-    pub(crate) fn bytes_used_since(&self) -> usize {
+    /// What the thread's stack takes now, if the mark is in the thread's own segment.
+    pub(crate) fn bytes_in_use(&self) -> usize {
         let now = Self::here();
-        match self.address.checked_sub(now.address).filter(|&used| used <= self.left) {
-            Some(used) => used + MARGIN_BYTES,
-            // The size of another segment is not known, but it is a power of two.
-            None => BEFORE_SEGMENT_BYTES + now.left.next_power_of_two() - now.left,
-        }
+        let is_own_segment = self.address.checked_sub(now.address).is_some_and(|used| used <= self.left);
+        // The size of a segment is not known, but it is a power of two.
+        let in_segment = now.left.next_power_of_two() - now.left;
+        in_segment + if is_own_segment { 2 * MARGIN_BYTES } else { BEFORE_SEGMENT_BYTES }
     }
 }
 

@@ -57,7 +57,7 @@ pub fn allow_turns(threads: usize) {
 /// The calling thread's part in that.
 pub(crate) struct Turn {
     began: Option<Instant>,
-    count: u32,
+    pub count: u32,
 }
 
 impl Turn {

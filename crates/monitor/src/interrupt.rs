@@ -76,6 +76,11 @@ impl Handle {
     /// Begins a statement. A cancel that came between statements was meant for the last one.
     pub fn arm(&self, timeout: Option<Duration>) -> Guard {
         self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
+        self.arm_next(timeout)
+    }
+
+    /// Begins a further step of what the client has asked for, which a cancel that came since the last still stops.
+    pub fn arm_next(&self, timeout: Option<Duration>) -> Guard {
         Guard {
             interruption: self.interruption.subscribe(),
             deadline: timeout.map(|timeout| Instant::now() + timeout),

@@ -58,6 +58,7 @@ impl Projection {
 
     /// The same for a value whose far places are not seen, such as a sort key.
     pub fn add_unseen(&mut self, expr: &Expr) -> Result<usize> {
+        memory::pause()?;
         let known = self.outputs.iter().position(|(other, _)| other == expr);
         known.filter(|_| expr.as_column().is_some() || !expr.is_volatile()).map_or_else(|| self.append(expr), Ok)
     }
@@ -117,7 +118,11 @@ impl Projection {
 
     fn apply_within(&self, batch: &Batch, size_check: impl Into<Option<BatchSizeCheck>>) -> Result<Batch> {
         let mut size_check = size_check.into();
-        let computed = self.computed.get_or_init(|| self.compile());
+        // It is compiled outside the lock, at which other workers could not be preempted.
+        let computed = self.computed.get().unwrap_or_else(|| {
+            let compiled = self.compile();
+            self.computed.get_or_init(|| compiled)
+        });
         let evaluation = computed.as_ref().map_err(Clone::clone)?.on(batch);
         let columns = self.outputs.iter().map(|(_, source)| match source {
             ProjectedColumn::Input(position) => Ok(batch.column(*position).clone()),

@@ -35,6 +35,8 @@ const HANDICAP_FACTOR: u32 = 4;
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
 /// Well over the longest slice.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// With this many absent threads for each of its own, a pool has no more patience.
+const CROWD_PER_THREAD: usize = 4;
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;
 /// A worker that has had nothing to do for this long gives up the freed memory that it keeps for itself.
@@ -149,7 +151,8 @@ struct Workers(Arc<Pool>);
 
 impl ThreadPool for Workers {
     fn patience(&self) -> Duration {
-        PATIENCE
+        // Hundreds of long tasks would together keep every thread for seconds.
+        if self.0.absent.load(Relaxed) < CROWD_PER_THREAD * self.0.threads { PATIENCE } else { LEAST_SLICE }
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {

@@ -63,7 +63,7 @@ impl Session {
                 "cannot insert multiple commands into a prepared statement",
             ));
         }
-        self.arm();
+        self.arm_next();
         self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
     }
 
@@ -104,7 +104,7 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         self.adopt_assignments().await?;
-        self.arm();
+        self.arm_next();
         self.handle.activity().copy = None;
         let outcome = match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,

@@ -300,7 +300,16 @@ impl Session {
 
     /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
     pub fn arm(&mut self) {
-        self.guard = self.handle.arm(self.settings.timeout("statement_timeout"));
+        self.set_guard(self.handle.arm(self.settings.timeout("statement_timeout")));
+    }
+
+    /// The same within one message of the client's, where no cancel may be forgotten.
+    fn arm_next(&mut self) {
+        self.set_guard(self.handle.arm_next(self.settings.timeout("statement_timeout")));
+    }
+
+    fn set_guard(&mut self, guard: Guard) {
+        self.guard = guard;
         self.routines.runtime = plpgsql::Runtime::new(self.memory.clone(), self.routines.notices.clone(), self.guard());
     }
 

@@ -91,6 +91,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.portal_view = start.view.take().map(|view| self.caught_up(view));
         self.portal_names = start.names.take();
+        self.arm();
         self.execute(parsed, parameters, client).await
     }
 

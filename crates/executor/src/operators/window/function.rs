@@ -363,6 +363,7 @@ impl FrameAggregate for FrameConcatenation {
     fn compute(&mut self, tape: &Tape, pieces: &[Spans]) -> Result<ArrayRef> {
         for row in 0..pieces[0].starts.len() {
             for position in pieces.iter().flat_map(|piece| piece.at(row)) {
+                memory::checkpoint();
                 let ((values, delimiters, counted), rows) = self.cursor.seek(tape, position, |block| {
                     let strings = |column| as_bytes(block.column(column));
                     Ok((strings(self.value), strings(self.delimiter), self.inputs.counted(block)))
