@@ -18,13 +18,14 @@ use model::{Result, SqlError};
 use nix::libc;
 
 use crate::turns::Turn;
-use crate::{Account, Reservation, charge_to_process, heap, owners, refusal, stack, weighing};
+use crate::{Account, Reservation, charge_to_process, guard, heap, owners, refusal, stack, weighing};
 
 /// Some kernels' coarse clock is as fine as the other.
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 const CHECKPOINTS_PER_POINT: u32 = 64;
 /// A client that has had fewer turns than this may well be running an ordinary statement.
 const BRIEF_TURNS: u32 = 4;
+const ORDINARY_STACK_BYTES: usize = 2 << 20;
 
 /// Threads that many tasks share.
 pub trait ThreadPool {
@@ -210,16 +211,18 @@ impl Stretch<'_> {
         shed_freed_pages();
         let stack = self.stack.bytes_in_use();
         // The ledger sees a query's blocks by itself, but not a session's.
-        if self.account.allocations().is_some() {
-            return self.account.require(stack);
-        }
-        let bytes = stack + payers_bytes.saturating_sub(weighing::reserved_bytes());
-        if is_brief {
-            return self.account.require(bytes);
-        }
-        // Endless work must leave room for other clients' ordinary statements.
+        let is_client = self.account.allocations().is_none();
+        let bytes = stack + if is_client { payers_bytes.saturating_sub(weighing::reserved_bytes()) } else { 0 };
+        // An admitted query is sure of a little, and so is a client's ordinary statement. The rest must leave room for those.
+        let is_ordinary = stack <= ORDINARY_STACK_BYTES && (is_brief || !is_client);
         let mut reservation = self.account.reservation();
-        if reservation.try_hoard(bytes) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
+        let is_granted = if is_ordinary {
+            // The guard looks only when the heap grows, and so may not have seen the stacks.
+            guard::has_room_for(0) && reservation.require(bytes).is_ok()
+        } else {
+            reservation.check_headroom(0).is_ok() && reservation.try_hoard(bytes)
+        };
+        if is_granted { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 }
 
