@@ -95,6 +95,7 @@ pub(crate) fn watch(cap_bytes: usize) {
         heap::take_charge();
         refusal::set_hooks();
         model::codec::set_room_check(has_room_to_decode);
+        model::catalog::set_preemption_point(crate::preemption_point);
         let shed_above = cap_bytes - margin(cap_bytes);
         let limits = LIMITS.get_or_init(|| ResidentLimits {
             statm,

@@ -401,6 +401,7 @@ impl<'a> Binder<'a> {
 
     /// A new column for the values of an expression.
     pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
+        memory::checkpoint();
         let column = self.columns.add(name, expr.ty());
         self.columns.set_modifier(column, self.modifier_of_column(expr));
         self.letter_cases.note(column, expr);

@@ -80,6 +80,7 @@ impl Binder<'_> {
 
     /// For any purpose but to read it, so a system relation is refused.
     pub fn find_relation(&self, name: &[String]) -> Result<Option<Relation>> {
+        memory::checkpoint();
         for candidate in self.candidates(name)? {
             if let Some(relation) = self.catalog.find(&candidate) {
                 return Ok(Some(relation.clone()));

@@ -401,6 +401,13 @@ impl Default for Catalog {
     }
 }
 
+static BETWEEN_CHANGES: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
+
+/// A transaction's changes are applied again for each of its statements, so that work needs a preemption point.
+pub fn set_preemption_point(point: fn()) {
+    BETWEEN_CHANGES.get_or_init(|| point);
+}
+
 impl Catalog {
     pub fn has_schema(&self, name: &str) -> bool {
         self.schemas.contains_key(name)
@@ -501,6 +508,7 @@ impl Catalog {
     ) -> Result<Catalog> {
         let mut next = self.clone();
         for change in changes {
+            BETWEEN_CHANGES.get().inspect(|between| between());
             apply(&mut next, change)?;
             next.newest.note(change);
         }

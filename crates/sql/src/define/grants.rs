@@ -23,6 +23,7 @@ pub(super) struct Edit {
 impl Edit {
     fn applied_to(&self, mut grants: Grants) -> Grants {
         for &grantee in &self.grantees {
+            memory::checkpoint();
             match self.verb {
                 GrantVerb::Grant => grants.grant(grantee, self.privileges),
                 GrantVerb::Revoke => grants.revoke(grantee, self.privileges),

@@ -151,6 +151,7 @@ impl Binder<'_> {
 fn derived_name(table: &str, columns: &[String], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
     let columns = columns.join("_");
     let candidate = |number: usize| {
+        memory::checkpoint();
         let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
         let room = expr::MAX_NAME_BYTES - suffix.len() - 1 - usize::from(!columns.is_empty());
         // As in PostgreSQL, the longer part is cut first.

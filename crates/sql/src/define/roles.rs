@@ -114,6 +114,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_member(&mut self, group: RoleId, member: RoleId, is_admin: bool) -> Result<()> {
+        memory::checkpoint();
         self.require_admin_of(group)?;
         let mut member = self.copy_of_role(member)?;
         if member.member_of.iter().any(|old| old.role == group && (old.is_admin || !is_admin)) {
@@ -128,6 +129,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn remove_member(&mut self, group: RoleId, member: RoleId, only_as_admin: bool) -> Result<()> {
+        memory::checkpoint();
         self.require_admin_of(group)?;
         let mut member = self.copy_of_role(member)?;
         match member.member_of.iter().position(|membership| membership.role == group) {

@@ -15,6 +15,7 @@ STATEMENTS = [
     "SELECT substring(body FROM '(a[ab]{0,200}){20}c') FROM note",
     "SELECT count(DISTINCT md5(repeat(n::text, 1000000))) FROM t",
     "SELECT max(length(s)) FROM (SELECT string_agg('', '') OVER (ORDER BY n ROWS BETWEEN 500000 PRECEDING AND 500000 FOLLOWING) s FROM t) x",
+    "ALTER DEFAULT PRIVILEGES FOR ROLE {0} IN SCHEMA {1} GRANT SELECT ON TABLES TO {1}".format(*(",".join([name] * 3000) for name in ("ledgerline", "public"))),
     f"SELECT {SLOW}",
     f"SELECT 1 LIMIT {SLOW}",
     f"PREPARE p (int) AS SELECT $1; EXECUTE p({SLOW})",
@@ -47,8 +48,8 @@ def fault_of(statement):
         if not connection.is_busy() and (result := connection.get_result()):
             states.append(result.error_field(ord("C")))
     if b"57014" not in states:
-        return f"{statement} gave {states}"
-    return None if comes_to_rest(processes) else f"{statement} runs on"
+        return f"{statement[:100]} gave {states}"
+    return None if comes_to_rest(processes) else f"{statement[:100]} runs on"
 
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
