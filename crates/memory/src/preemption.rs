@@ -7,7 +7,7 @@
 //! 2. If it has used up its pool's patience, its thread *leaves the pool*, which starts another in its place.
 //! 3. Threads that have left take [`crate::turns`], so that only a few compute at once, however many there are.
 //!
-//! Invariant: a thread that waits for a turn has reserved its stack and its blocks, and holds no freed pages of either.
+//! Invariant: a thread that waits for a turn holds no freed pages, and the process has room for its stack and its blocks.
 
 use std::cell::{Cell, RefCell};
 use std::ptr::null;
@@ -218,7 +218,8 @@ impl Stretch<'_> {
         let mut reservation = self.account.reservation();
         let is_granted = if is_ordinary {
             // The guard looks only when the heap grows, and so may not have seen the stacks.
-            guard::has_room_for(0) && reservation.require(bytes).is_ok()
+            // A pool that is all promised or lent is no reason to fail a query for its thread.
+            guard::has_room_for(0) && (reservation.require(bytes).is_ok() || !is_client)
         } else {
             reservation.check_headroom(0).is_ok() && reservation.try_hoard(bytes)
         };
