@@ -56,7 +56,7 @@ pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
 pub use preemption::{Interest, ThreadPool, Wanted, keep_waiting, pause, preemption_point, watching};
 pub use refusal::{refusable, sharing_state};
-pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillReader, SpillWriter};
+pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use stack::trim_stack;
 pub use step::{OVERSIZE_BYTES, make_room};
 pub use turns::allow_turns;
