@@ -27,7 +27,10 @@ impl FolderThread {
         };
         // The runtime's own state is no query's, and must not be unwound.
         let task = memory::charge_to_process(|| tokio::task::spawn_blocking(work));
-        task.await.map_err(|error| SqlError::internal(format!("the work on a file failed: {error}")))?
+        task.await.map_err(|error| match error.is_cancelled() {
+            true => SqlError::interrupted("a process that the statement needs is stopping"),
+            false => SqlError::internal(format!("the work on a file failed: {error}")),
+        })?
     }
 }
 
@@ -39,4 +42,17 @@ pub(crate) fn close_later(file: impl Send + 'static) {
         Ok(())
     };
     memory::charge_to_process(|| drop(runtime.spawn(async { FolderThread::acquire().await.run(close).await })));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_meets_a_stopping_process_may_be_tried_again() {
+        let handle = tokio::runtime::Builder::new_current_thread().build().unwrap().handle().clone();
+        let _entered = handle.enter();
+        let outcome = futures::executor::block_on(async { FolderThread::acquire().await.run(|| Ok(())).await });
+        assert_eq!(outcome.unwrap_err().state, SqlError::interrupted("").state);
+    }
 }
