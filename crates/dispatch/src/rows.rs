@@ -163,6 +163,11 @@ impl Rows {
         Self { batch: Some(batch), ..Self::new(fields, RowsState::Ended(Ok(())), None) }
     }
 
+    /// Stops the query, and drops the rows that have not been read.
+    pub fn close(&mut self) {
+        *self = Self::new(self.fields.clone(), RowsState::Ended(Ok(())), None);
+    }
+
     /// The next rows, at least one and at most `limit`, or `None` at the end.
     pub async fn next(&mut self, limit: usize) -> Result<Option<Batch>> {
         self.next_slice(limit, usize::MAX).await

@@ -54,7 +54,7 @@ pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
-pub use preemption::{Interest, ThreadPool, Wanted, keep_waiting, pause, preemption_point, watching};
+pub use preemption::{Interest, ThreadPool, Wanted, is_watched, keep_waiting, pause, preemption_point, watching};
 pub use refusal::{refusable, sharing_state};
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use stack::trim_stack;

@@ -110,6 +110,11 @@ pub fn watching<T>(check: &dyn Fn() -> Result<()>, work: impl FnOnce() -> T) -> 
     work()
 }
 
+/// Whether a caller is [`watching`].
+pub fn is_watched() -> bool {
+    !WATCHER.get().is_null()
+}
+
 /// Call it between steps that may each take long. It acts only in [`crate::refusable`] work that has a payer, since
 /// only that may be unwound, and is sure to hold no lock of the process's.
 #[inline]

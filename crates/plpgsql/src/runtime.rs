@@ -102,9 +102,14 @@ impl Runtime {
     }
 
     /// Stops the work at a preemption point if the statement is no longer wanted.
+    ///
+    /// A query's tasks have a watcher of their own. They outlive the statement if they serve a cursor, and neither its
+    /// timeout nor the cancel of a later one is meant for them.
     pub(crate) fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        let is_watched = memory::is_watched();
         let check = || match self.is_abandoned.load(Relaxed) {
             true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement was abandoned")),
+            false if is_watched => Ok(()),
             false => self.guard.check(),
         };
         memory::watching(&check, work)

@@ -205,6 +205,7 @@ impl Session {
     pub(super) fn fail_fetch(&mut self) {
         if let Some(cursor) = self.fetching.take().and_then(|name| self.cursors.get_mut(&name)) {
             cursor.has_failed = true;
+            cursor.rows.close();
         }
     }
 }
