@@ -15,6 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 const PATIENCE: Duration = Duration::from_millis(4);
 const HANDOVER: Duration = Duration::from_millis(1);
+/// On a busy machine a handover may fail many times, so the tries never become rarer than this.
+const MOST_TURNS_PER_HANDOVER: u64 = 16;
 
 #[derive(Default)]
 struct SessionThreads {
@@ -33,7 +35,7 @@ impl ThreadPool for SessionThreads {
         self.waits.set(self.waits.get() + 1);
         tokio::task::block_in_place(|| {
             // Tokio takes the thread back if no other has replaced it by the end of this call, and does not say so.
-            if self.waits.get().is_power_of_two() {
+            if self.waits.get().is_power_of_two() || self.waits.get().is_multiple_of(MOST_TURNS_PER_HANDOVER) {
                 std::thread::sleep(HANDOVER);
             }
             wait();
