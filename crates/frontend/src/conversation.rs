@@ -229,7 +229,9 @@ impl Conversation {
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let value_bytes = 2 * values.sum::<usize>();
         let start = self.session.begin_portal(&prepared).await?;
-        let mut _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
+        let bytes = ENTRY_BYTES + name.len() + value_bytes + start.bytes();
+        let account = self.session.memory();
+        let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in

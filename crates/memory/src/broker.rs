@@ -18,6 +18,7 @@ use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::{QueryAllocations, charge_to_process};
 use crate::spill_area::SpillArea;
+use crate::spill_quota::SpillOwner;
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -109,12 +110,18 @@ impl Broker {
     /// With `stingy`, for tests, every [`Reservation::try_resize`] is refused, so that whatever can spill does.
     pub fn account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
         guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
+        guard::RUNNING_QUERIES.fetch_add(1, Relaxed);
         self.open(Holding { minimum, ..Holding::default() }, stingy)
     }
 
     /// Opens an account for what a client's session holds outside the executor: messages, trees, cursors and results.
     pub fn client_account(self: &Arc<Self>) -> Account {
         self.open(Holding { is_client: true, ..Holding::default() }, false)
+    }
+
+    /// The same for a superuser's session, which may use the room that other sessions must leave.
+    pub fn superuser_account(self: &Arc<Self>) -> Account {
+        self.open(Holding { is_client: true, is_superuser: true, ..Holding::default() }, false)
     }
 
     fn open(self: &Arc<Self>, holding: Holding, stingy: bool) -> Account {
@@ -217,6 +224,7 @@ impl Holder {
 
 impl Drop for Holder {
     fn drop(&mut self) {
+        guard::RUNNING_QUERIES.fetch_sub(usize::from(self.allocations.is_some()), Relaxed);
         let mut registry = self.broker.registry.lock();
         registry.set(self.id, Holding::default());
         let line = registry.lines.remove(&self.id);
@@ -321,8 +329,15 @@ impl Account {
         reservation.require(bytes).map(|()| reservation)
     }
 
-    pub(crate) fn spill_area(&self) -> Arc<SpillArea> {
-        self.holder.broker.spill_area.clone()
+    /// The same for what a session keeps after its statement has ended. That is refused sooner, so that idle sessions
+    /// leave room for the statements of others.
+    pub fn keep(&self, bytes: usize) -> Result<Reservation> {
+        let mut reservation = self.reservation();
+        if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
+    }
+
+    pub(crate) fn spill_owner(&self) -> SpillOwner {
+        SpillOwner { area: self.holder.broker.spill_area.clone(), account: self.holder.id }
     }
 
     pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {
@@ -495,6 +510,23 @@ mod tests {
         let _kept: Vec<_> = (0..5).flat_map(|_| hoard(broker.client_account())).collect();
         assert!(broker.client_account().require(MIB).is_ok());
         assert!(broker.account(0, false).require(20 * MIB).is_ok());
+    }
+
+    #[test]
+    fn what_a_thousand_clients_keep_leaves_room_for_the_statements_of_another() {
+        let broker = Broker::with_pool(lendable_bytes(1024 * MIB), usize::MAX, std::env::temp_dir());
+        let keep = |client: Account| std::iter::from_fn(move || client.keep(60_000).ok());
+        let _kept: Vec<_> = (0..1000).flat_map(|_| keep(broker.superuser_account())).collect();
+        let client = broker.client_account();
+        assert!(client.require(4 * MIB).is_ok() && client.keep(20_000).is_ok());
+    }
+
+    #[test]
+    fn statements_that_never_end_leave_room_for_a_superuser() {
+        let broker = broker();
+        let take = |client: Account| std::iter::from_fn(move || client.require(60_000).ok());
+        let _taken: Vec<_> = (0..1000).flat_map(|_| take(broker.client_account())).collect();
+        assert!(broker.superuser_account().require(4 * MIB).is_ok());
     }
 
     #[test]

@@ -40,9 +40,11 @@ const OVERHEAD_BYTES: usize = 10 << 20;
 const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 /// However far off the cap is, the heap is purged each time that it has grown by this much.
 const MOST_GROWTH_BYTES: usize = 192 << 20;
-const IDLE_LOOK_EVERY: Duration = Duration::from_secs(5);
+const IDLE_LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A process is at rest after this many looks at which it had no query.
+const LOOKS_BEFORE_REST: u64 = 2;
 /// While queries keep coming, the next large one would have to fault the same pages in again.
-const LOOKS_BETWEEN_BUSY_PURGES: u64 = 24;
+const LOOKS_BETWEEN_BUSY_PURGES: u64 = 120;
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
 const CAP_PER_THREAD_CACHES: usize = 8;
 const OVERDRAFT_PER_ROOM: usize = 4;
@@ -75,6 +77,7 @@ static LIMITS: OnceLock<ResidentLimits> = OnceLock::new();
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
 /// Whether a query has begun since the last look for idleness.
 pub(crate) static HAS_BEGUN_A_QUERY: AtomicBool = AtomicBool::new(false);
+pub(crate) static RUNNING_QUERIES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// Whether even a small block needs admission: a look found live data above `wait_above`, or a query is being stopped.
@@ -240,10 +243,15 @@ impl ResidentLimits {
 
     /// A process that no longer grows never looks, and would keep the pages of its busiest moment for ever.
     fn shrink_when_idle(&self) {
+        let mut quiet_looks = 0;
         for look in 1_u64.. {
             std::thread::sleep(IDLE_LOOK_EVERY);
-            let is_due = !HAS_BEGUN_A_QUERY.swap(false, Relaxed) || look % LOOKS_BETWEEN_BUSY_PURGES == 0;
-            if is_due && heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(heap::committed_bytes() / 2) {
+            let is_busy = HAS_BEGUN_A_QUERY.swap(false, Relaxed) || RUNNING_QUERIES.load(Relaxed) > 0;
+            quiet_looks = if is_busy { 0 } else { quiet_looks + 1 };
+            let is_at_rest = quiet_looks >= LOOKS_BEFORE_REST;
+            let kept_for_reuse = if is_at_rest { 0 } else { heap::committed_bytes() / 2 };
+            let is_due = is_at_rest || look % LOOKS_BETWEEN_BUSY_PURGES == 0;
+            if is_due && heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(kept_for_reuse) {
                 self.purge(&self.take_turn());
             }
         }

@@ -18,6 +18,11 @@ const MODEST_CLIENT_BYTES: usize = 4 << 20;
 /// Replaces [`APPETITE`] for a client that holds more than [`MODEST_CLIENT_BYTES`]. It is high because one long
 /// statement may need nearly all of the memory that such clients share.
 const HOARDERS_APPETITE: usize = 15;
+/// Once large clients have all that they may, a small one may keep this part of what is left for keeping. It is low so
+/// that something is still left after every connection has taken its part.
+const ROOM_PER_KEPT_BYTE: usize = 128;
+/// This part of the pool is left to superusers, so that they can end the sessions that hold the rest.
+const POOL_PER_SUPERUSERS_ROOM: usize = 16;
 /// A client's result up to this size is not worth spilling to a file.
 const SMALL_RESULT_BYTES: usize = 256 << 10;
 
@@ -25,6 +30,7 @@ const SMALL_RESULT_BYTES: usize = 256 << 10;
 pub(crate) struct Holding {
     /// A client's session rather than a query. Nothing admitted it, and it can be neither spilled nor cancelled.
     pub is_client: bool,
+    pub is_superuser: bool,
     pub minimum: usize,
     /// Reserved bytes that could be spilled.
     pub borrowed: usize,
@@ -73,6 +79,8 @@ impl Holding {
 pub(crate) enum Purpose {
     Borrow,
     Require,
+    /// Required by a client for something that outlasts its statement, and so leaves room for other statements.
+    Keep,
     /// Required by a client that can do without it, and so leaves room for the others however little it holds.
     Hoard,
     Scratch,
@@ -120,7 +128,7 @@ impl Ledger {
             Purpose::Borrow => {
                 holding.held() <= self.free().saturating_sub(holding.most_scratch).saturating_mul(APPETITE)
             }
-            Purpose::Require => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
+            Purpose::Require | Purpose::Keep => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
             Purpose::Hoard => fits,
             Purpose::Scratch => fits || holding.blame() == 0,
         }
@@ -128,17 +136,20 @@ impl Ledger {
 
     /// Memory cannot be taken back from a client, so a series of large clients would otherwise use up the pool. Large
     /// clients may grow only within three quarters of the pool, and results that could spill within one quarter.
+    /// What small clients keep between statements stays within seven eighths, however many they are.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
         let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
+        let as_large_client = free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE);
+        let for_superusers = if holding.is_superuser { 0 } else { self.pool / POOL_PER_SUPERUSERS_ROOM };
         holding.held()
             <= match purpose {
                 Purpose::Borrow if holding.held() > SMALL_RESULT_BYTES => {
                     free_of(self.pool / 4).saturating_mul(APPETITE)
                 }
-                _ if holding.held() <= MODEST_CLIENT_BYTES && purpose != Purpose::Hoard => {
-                    free_of(self.pool).saturating_mul(APPETITE)
-                }
-                _ => free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE),
+                Purpose::Hoard => as_large_client,
+                _ if holding.held() > MODEST_CLIENT_BYTES => as_large_client,
+                Purpose::Keep => as_large_client.max(free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE),
+                _ => free_of(self.pool - for_superusers).saturating_mul(APPETITE),
             }
     }
 

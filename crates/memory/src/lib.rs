@@ -39,6 +39,8 @@ mod paging;
 mod refusal;
 mod spill;
 mod spill_area;
+mod spill_extents;
+mod spill_quota;
 mod step;
 mod weighing;
 
@@ -51,5 +53,6 @@ pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
 pub use refusal::{refusable, sharing_state};
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillReader, SpillWriter};
+pub use spill_quota::KEPT_FOR_LOGS_BYTES;
 pub use step::{OVERSIZE_BYTES, make_room};
 pub use weighing::{checkpoint, reserve_ahead};

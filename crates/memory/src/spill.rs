@@ -4,9 +4,7 @@
 //! cancel and crash alike. It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
 //! [`SpillBlocks`] is such a file whose blocks are read in any order. [`SpillPages`] is for the rare operator that has to change what it has written.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -17,6 +15,7 @@ use parking_lot::Mutex;
 use crate::broker::{Account, Meter};
 use crate::packing::{self, Compression, NarrowBatch};
 use crate::spill_area::SpillArea;
+use crate::spill_quota::{SpillOwner, TemporaryFile};
 
 const HEADER_BYTES: usize = 8;
 /// While a process's spill files are no larger, they are likely to be gone before the kernel writes them out. Then
@@ -25,15 +24,15 @@ const CACHED_BYTES: u64 = 512 << 20;
 
 impl Account {
     pub fn spill(&self) -> Result<SpillWriter> {
-        Ok(SpillWriter::new(self.spill_area(), self.meter.clone()))
+        Ok(SpillWriter::new(self.spill_owner(), self.meter.clone()))
     }
 
     pub fn spill_blocks(&self) -> Result<SpillBlocks> {
-        SpillBlocks::new(self.spill_area(), self.meter.clone())
+        SpillBlocks::new(self.spill_owner(), self.meter.clone())
     }
 
     pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
-        SpillPages::new(self.spill_area(), &self.meter, pages)
+        SpillPages::new(self.spill_owner(), &self.meter, pages)
     }
 }
 
@@ -49,26 +48,13 @@ impl SpillArea {
     }
 }
 
+#[derive(Default)]
 struct Contents {
-    area: Arc<SpillArea>,
     /// Made at the first write, because most partitions of a small spill stay empty.
-    file: Option<File>,
+    file: Option<Arc<TemporaryFile>>,
     bytes: u64,
     rows: u64,
     flat_bytes: u64,
-}
-
-impl Contents {
-    fn new(area: Arc<SpillArea>) -> Self {
-        Self { area, file: None, bytes: 0, rows: 0, flat_bytes: 0 }
-    }
-
-    fn count(&mut self, more_bytes: u64, meter: &Meter) -> Result<()> {
-        self.bytes += more_bytes;
-        meter.spilled.fetch_add(more_bytes, Relaxed);
-        let before = self.area.used.fetch_add(more_bytes, Relaxed);
-        self.area.check_quota(before, before + more_bytes)
-    }
 }
 
 /// Fills in the header at the start of a block.
@@ -89,21 +75,16 @@ fn unseal<'a>(header: &[u8], bytes: &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
         .ok_or_else(|| SqlError::corrupted("a temporary file failed its checksum"))
 }
 
-impl Drop for Contents {
-    fn drop(&mut self) {
-        self.area.used.fetch_sub(self.bytes, Relaxed);
-    }
-}
-
 /// Holds no buffer: each write goes to the file.
 pub struct SpillWriter {
+    owner: SpillOwner,
     contents: Contents,
     meter: Arc<Meter>,
 }
 
 impl SpillWriter {
-    pub(crate) fn new(area: Arc<SpillArea>, meter: Arc<Meter>) -> Self {
-        Self { contents: Contents::new(area), meter }
+    pub(crate) fn new(owner: SpillOwner, meter: Arc<Meter>) -> Self {
+        Self { owner, contents: Contents::default(), meter }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -118,17 +99,20 @@ impl SpillWriter {
     /// Writes a batch as [`SpillWriter::write_coded`] does. It is read back widened.
     pub fn write_narrow(&mut self, batch: &NarrowBatch) -> Result<()> {
         let mut block = Vec::new();
-        self.contents.area.pack(batch, &mut block)?;
+        self.owner.area.pack(batch, &mut block)?;
 
         let contents = &mut self.contents;
         let file = match &mut contents.file {
             Some(file) => file,
-            none => none.insert(contents.area.observe(tempfile::tempfile_in(&contents.area.dir))?),
+            none => none.insert(TemporaryFile::new(&self.owner)?),
         };
-        contents.area.observe(file.write_all_at(&block, contents.bytes))?;
+        file.grow_to(contents.bytes + block.len() as u64)?;
+        file.write_at(&block, contents.bytes)?;
+        contents.bytes += block.len() as u64;
         contents.rows += batch.rows() as u64;
         contents.flat_bytes += batch.flat_bytes() as u64;
-        contents.count(block.len() as u64, &self.meter)
+        self.meter.spilled.fetch_add(block.len() as u64, Relaxed);
+        Ok(())
     }
 
     /// Where the next batch will begin, for [`SpillFile::reader_at`].
@@ -179,13 +163,13 @@ impl SpillReader {
         let file = self.contents.file.as_ref().expect("a spill file with bytes has been made");
         let mut header = self.header.unwrap_or_default();
         if self.header.is_none() {
-            self.contents.area.observe(file.read_exact_at(&mut header, self.offset))?;
+            file.read_at(&mut header, self.offset)?;
         }
         let length = body_length(&header);
         let start = self.offset + HEADER_BYTES as u64;
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
-        self.contents.area.observe(file.read_exact_at(&mut block, start))?;
+        file.read_at(&mut block, start)?;
         let (body, next) = unseal(&header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
@@ -207,16 +191,15 @@ impl Iterator for SpillReader {
 /// The kernel's work is mostly for each file and each call, so 64 partitions in one of these take a quarter of the time
 /// that they would in 64 files.
 pub struct SpillBlocks {
-    file: File,
+    file: Arc<TemporaryFile>,
     area: Arc<SpillArea>,
-    counted: Mutex<Contents>,
+    length: Mutex<u64>,
     meter: Arc<Meter>,
 }
 
 impl SpillBlocks {
-    pub(crate) fn new(area: Arc<SpillArea>, meter: Arc<Meter>) -> Result<Self> {
-        let file = area.observe(tempfile::tempfile_in(&area.dir))?;
-        Ok(Self { file, counted: Mutex::new(Contents::new(area.clone())), area, meter })
+    pub(crate) fn new(owner: SpillOwner, meter: Arc<Meter>) -> Result<Self> {
+        Ok(Self { file: TemporaryFile::new(&owner)?, area: owner.area, length: Mutex::new(0), meter })
     }
 
     /// Appends a batch to `blocks` as one more block, and returns where it is among them.
@@ -227,11 +210,13 @@ impl SpillBlocks {
 
     /// Writes what [`Self::pack`] has made, and returns where that begins in the file.
     pub fn append(&self, blocks: &[u8]) -> Result<u64> {
-        let mut counted = self.counted.lock();
-        let start = counted.bytes;
-        counted.count(blocks.len() as u64, &self.meter)?;
-        drop(counted);
-        self.area.observe(self.file.write_all_at(blocks, start))?;
+        let mut length = self.length.lock();
+        let start = *length;
+        self.file.grow_to(start + blocks.len() as u64)?;
+        *length += blocks.len() as u64;
+        drop(length);
+        self.meter.spilled.fetch_add(blocks.len() as u64, Relaxed);
+        self.file.write_at(blocks, start)?;
         Ok(start)
     }
 
@@ -240,7 +225,7 @@ impl SpillBlocks {
         let length = (place.end - place.start) as usize;
         crate::make_room(length)?;
         let mut block = vec![0; length];
-        self.area.observe(self.file.read_exact_at(&mut block, place.start))?;
+        self.file.read_at(&mut block, place.start)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         let length = unseal(header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
@@ -249,8 +234,7 @@ impl SpillBlocks {
 
 /// A fixed number of small pages, all empty at first, that can be read and rewritten in any order.
 pub struct SpillPages {
-    file: File,
-    counted: Contents,
+    file: Arc<TemporaryFile>,
 }
 
 impl SpillPages {
@@ -258,18 +242,19 @@ impl SpillPages {
     /// The most that a page holds.
     pub const CAPACITY: usize = Self::PAGE_BYTES - HEADER_BYTES;
 
-    pub(crate) fn new(area: Arc<SpillArea>, meter: &Meter, pages: u64) -> Result<Self> {
-        let file = area.observe(tempfile::tempfile_in(&area.dir))?;
-        let mut counted = Contents::new(area);
-        counted.count(pages * Self::PAGE_BYTES as u64, meter)?;
+    pub(crate) fn new(owner: SpillOwner, meter: &Meter, pages: u64) -> Result<Self> {
+        let file = TemporaryFile::new(&owner)?;
+        let length = pages * Self::PAGE_BYTES as u64;
+        file.grow_to(length)?;
+        meter.spilled.fetch_add(length, Relaxed);
         // Zeroes are the header of an empty page.
-        counted.area.observe(file.set_len(counted.bytes))?;
-        Ok(Self { file, counted })
+        file.write_at(&[0], length.saturating_sub(1))?;
+        Ok(Self { file })
     }
 
     pub fn read(&self, page: u64) -> Result<Vec<u8>> {
         let mut block = [0; Self::PAGE_BYTES];
-        self.counted.area.observe(self.file.read_exact_at(&mut block, page * Self::PAGE_BYTES as u64))?;
+        self.file.read_at(&mut block, page * Self::PAGE_BYTES as u64)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         Ok(unseal(header, rest)?.0.to_vec())
     }
@@ -278,7 +263,7 @@ impl SpillPages {
         assert!(contents.len() <= Self::CAPACITY, "{} bytes do not fit in a page", contents.len());
         let mut block = [&[0; HEADER_BYTES], contents].concat();
         seal(&mut block);
-        self.counted.area.observe(self.file.write_all_at(&block, page * Self::PAGE_BYTES as u64))
+        self.file.write_at(&block, page * Self::PAGE_BYTES as u64)
     }
 }
 
@@ -289,10 +274,9 @@ mod tests {
     use model::SqlState;
 
     use super::*;
-    use crate::spill_area::QUOTA_STRIDE;
 
-    fn spill(numbers: std::ops::Range<i128>) -> SpillFile {
-        let mut writer = Account::standalone(0).spill().unwrap();
+    fn spill(account: &Account, numbers: std::ops::Range<i128>) -> SpillFile {
+        let mut writer = account.spill().unwrap();
         for number in numbers {
             writer.write(&Batch::from_rows(&[Layout::I64], &[vec![Value::Int(number)]])).unwrap();
         }
@@ -301,33 +285,20 @@ mod tests {
 
     #[test]
     fn batches_come_back_in_order_and_the_disk_is_freed() {
-        let file = spill(0..3);
+        let account = Account::standalone(0);
+        let file = spill(&account, 0..3);
         let rows: Vec<_> = file.reader().flat_map(|batch| batch.unwrap().row(0)).collect();
         assert_eq!(rows, [Value::Int(0), Value::Int(1), Value::Int(2)]);
-        let area = file.0.area.clone();
+        let area = account.spill_owner().area;
         assert!(area.used() > 0);
         drop(file);
         assert_eq!(area.used(), 0);
     }
 
     #[test]
-    fn files_that_take_more_than_they_leave_free_are_refused_until_some_are_gone() {
-        let area = SpillArea::new(std::env::temp_dir());
-        let batch = Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]);
-        let write_beside = |others_bytes| {
-            area.used.store(others_bytes, Relaxed);
-            let outcome = SpillWriter::new(area.clone(), Arc::default()).write(&batch);
-            assert_eq!(area.used(), others_bytes);
-            outcome
-        };
-        assert_eq!(write_beside((1 << 60) - 1).unwrap_err().state, SqlState::DISK_FULL);
-        write_beside(QUOTA_STRIDE - 1).unwrap();
-    }
-
-    #[test]
     fn a_damaged_block_is_an_error() {
-        let file = spill(7..8);
-        file.0.file.as_ref().unwrap().write_all_at(&[0xff], file.0.bytes - 2).unwrap();
+        let file = spill(&Account::standalone(0), 7..8);
+        file.0.file.as_ref().unwrap().write_at(&[0xff], file.0.bytes - 2).unwrap();
         assert_eq!(file.reader().next().unwrap().unwrap_err().state, SqlState::DATA_CORRUPTED);
     }
 }

@@ -87,9 +87,9 @@ impl Session {
         let statement = statement.map(|parsed| parsed.prepared_in(&self.context));
         let names = fields.iter().flatten().map(|field| field.name.len() + size_of_val(field));
         let text = self.handle.activity().text.clone();
-        let description = self
-            .memory
-            .require(ENTRY_BYTES + name.len() + text.len() + size_of_val(&*parameter_types) + names.sum::<usize>())?;
+        let bytes = ENTRY_BYTES + name.len() + text.len() + size_of_val(&*parameter_types) + names.sum::<usize>();
+        // The unnamed statement is how many drivers send every statement.
+        let description = if name.is_empty() { self.memory.require(bytes) } else { self.memory.keep(bytes) }?;
         let _memory = (self.script_memory.upgrade(), description);
         self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, text, _memory }));
         Ok(())

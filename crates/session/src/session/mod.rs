@@ -156,7 +156,8 @@ impl Session {
         let seat = leader.open_session(&role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
-        let memory = warehouse.broker.client_account();
+        let broker = &warehouse.broker;
+        let memory = if role.is_superuser { broker.superuser_account() } else { broker.client_account() };
         Ok(Session {
             routines: Routines::new(&memory, handle.arm(None)),
             temp_schema: crate::temporary::schema_name(handle.pid),

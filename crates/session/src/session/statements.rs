@@ -343,7 +343,7 @@ impl Session {
             self.assignments = sessions_own;
             rows?
         };
-        let _memory = self.memory.require(ENTRY_BYTES)?;
+        let _memory = self.memory.keep(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended);
         let savepoints_before = self.savepoints_made;
         self.cursors
@@ -456,7 +456,7 @@ impl Session {
         self.require_block("SAVEPOINT")?;
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
-        let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
+        let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
         self.savepoints_made += 1;
         let number = self.savepoints_made;
         let settings = self.settings.clone();

@@ -1,0 +1,206 @@
+//! Shares a process's room for temporary files among its queries and sessions.
+//!
+//! The quota is half of what the disk would have free without those files, apart from the room that is kept for logs.
+//! When it runs out, the account that holds the most fails. If that is not the one that is writing, it may be an idle
+//! session or a query that is waiting, so its files are *revoked*: they are emptied at once, and fail at their next use.
+//!
+//! Invariant: nothing that was read from a revoked file is returned, since a hole would pass for an empty page.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use model::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
+
+use crate::charge_to_process;
+use crate::spill_area::SpillArea;
+use crate::spill_extents::Backing;
+
+/// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
+pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
+/// The disk's free space is looked at each time that temporary files have grown by this much.
+const QUOTA_STRIDE: u64 = 256 << 10;
+const DISK_BLOCK_BYTES: u64 = 4096;
+
+/// Where an account's temporary files go.
+#[derive(Clone)]
+pub(crate) struct SpillOwner {
+    pub area: Arc<SpillArea>,
+    pub account: u64,
+}
+
+/// The temporary files of a process.
+#[derive(Default)]
+pub(crate) struct SpillQuota {
+    used: AtomicU64,
+    /// By their addresses.
+    files: Mutex<HashMap<usize, Weak<TemporaryFile>>>,
+    /// Held while the quota is checked, so that two writers do not each revoke files for the same shortage.
+    turn: Mutex<()>,
+}
+
+impl SpillQuota {
+    pub fn used(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
+    /// `free_bytes` is what the disk has left for temporary files. Fails if `account` is the one that must give way.
+    fn enforce(&self, account: u64, free_bytes: u64) -> Result<()> {
+        let quota = (self.used() + free_bytes) / 2;
+        if self.used() <= quota {
+            return Ok(());
+        }
+        let files: Vec<_> = self.files.lock().values().filter_map(Weak::upgrade).collect();
+        let mut held = HashMap::<u64, u64>::new();
+        for file in &files {
+            *held.entry(file.owner.account).or_default() += file.counted.load(Relaxed);
+        }
+        let own = held.remove(&account).unwrap_or(0);
+        while self.used() > quota {
+            // Nobody is failed for the sake of an account that would not fit even alone.
+            let larger = held.iter().filter(|(_, bytes)| **bytes > own && own <= quota);
+            let Some((&largest, _)) = larger.max_by_key(|(_, bytes)| **bytes) else {
+                return Err(over_quota(format!(
+                    "They take {} MiB in one process, which is too much of its disk.",
+                    own >> 20
+                )));
+            };
+            held.remove(&largest);
+            files.iter().filter(|file| file.owner.account == largest).for_each(|file| file.revoke());
+        }
+        Ok(())
+    }
+}
+
+fn over_quota(detail: String) -> SqlError {
+    SqlError::new(SqlState::DISK_FULL, "temporary files exceed their quota").detail(detail).hint(
+        "Filter earlier or select fewer columns, check that no join lacks its condition, and close unused cursors.",
+    )
+}
+
+/// A file without a name, whose bytes count against the quota.
+pub(crate) struct TemporaryFile {
+    owner: SpillOwner,
+    backing: Backing,
+    /// What it adds to [`SpillQuota::used`].
+    counted: AtomicU64,
+    is_revoked: AtomicBool,
+}
+
+impl TemporaryFile {
+    pub fn new(owner: &SpillOwner) -> Result<Arc<TemporaryFile>> {
+        charge_to_process(|| {
+            let area = &owner.area;
+            let backing = area.observe(area.descriptors.open(&area.dir))?;
+            let (counted, is_revoked) = Default::default();
+            let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, counted, is_revoked });
+            area.quota.files.lock().insert(Arc::as_ptr(&file).addr(), Arc::downgrade(&file));
+            Ok(file)
+        })
+    }
+
+    /// Makes room for it to be `length` bytes long. Calls must not overlap.
+    pub fn grow_to(&self, length: u64) -> Result<()> {
+        self.check()?;
+        let SpillOwner { area, account } = &self.owner;
+        let more = length.next_multiple_of(DISK_BLOCK_BYTES).saturating_sub(self.counted.load(Relaxed));
+        let before = area.quota.used.fetch_add(more, Relaxed);
+        self.counted.fetch_add(more, Relaxed);
+        if before / QUOTA_STRIDE == (before + more) / QUOTA_STRIDE {
+            return Ok(());
+        }
+        let outcome = charge_to_process(|| {
+            let _turn = area.quota.turn.lock();
+            let disk = area.observe(nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
+            let free_bytes = disk.blocks_available() * disk.fragment_size();
+            self.check()?;
+            area.quota.enforce(*account, free_bytes.saturating_sub(KEPT_FOR_LOGS_BYTES + more))
+        });
+        // Otherwise the next writer would find the stride crossed, and not look.
+        outcome.inspect_err(|_| self.uncount(more))
+    }
+
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.owner.area.observe(self.backing.write_all_at(bytes, offset))?;
+        self.check()
+    }
+
+    /// What was never written reads as zeroes, if something beyond it was.
+    pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
+        let read = self.backing.read_exact_at(bytes, offset);
+        self.check()?;
+        self.owner.area.observe(read)
+    }
+
+    fn check(&self) -> Result<()> {
+        if !self.is_revoked.load(SeqCst) {
+            return Ok(());
+        }
+        Err(over_quota("They were the largest in their process when its disk ran short, and were removed.".to_owned()))
+    }
+
+    fn revoke(&self) {
+        self.is_revoked.store(true, SeqCst);
+        self.backing.empty();
+        self.uncount(u64::MAX);
+    }
+
+    fn uncount(&self, most_bytes: u64) {
+        let before = self.counted.update(Relaxed, Relaxed, |counted| counted.saturating_sub(most_bytes));
+        self.owner.area.quota.used.fetch_sub(before.min(most_bytes), Relaxed);
+    }
+}
+
+impl Drop for TemporaryFile {
+    fn drop(&mut self) {
+        self.uncount(u64::MAX);
+        self.owner.area.quota.files.lock().remove(&std::ptr::from_ref(self).addr());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// One file for each of some accounts, which are numbered from zero.
+    fn files_of<const N: usize>(mebibytes: [u64; N]) -> (Arc<SpillArea>, [Arc<TemporaryFile>; N]) {
+        let area = SpillArea::new(std::env::temp_dir());
+        let files = std::array::from_fn(|account| {
+            let file = TemporaryFile::new(&SpillOwner { area: area.clone(), account: account as u64 }).unwrap();
+            file.grow_to(mebibytes[account] * MIB).unwrap();
+            file.write_at(&[7], 0).unwrap();
+            file
+        });
+        (area, files)
+    }
+
+    fn first_byte(file: &TemporaryFile) -> Result<u8, SqlState> {
+        let mut byte = [0];
+        file.read_at(&mut byte, 0).map(|()| byte[0]).map_err(|error| error.state)
+    }
+
+    #[test]
+    fn when_the_quota_runs_out_the_largest_holder_fails_though_it_is_not_writing() {
+        let (area, files) = files_of([1, 8, 3]);
+        area.quota.enforce(0, 12 * MIB).unwrap();
+        assert_eq!(area.quota.enforce(1, 11 * MIB).unwrap_err().state, SqlState::DISK_FULL);
+        assert!(files.iter().all(|file| first_byte(file) == Ok(7)));
+        area.quota.enforce(0, 11 * MIB).unwrap();
+        assert_eq!(files.each_ref().map(|file| first_byte(file)), [Ok(7), Err(SqlState::DISK_FULL), Ok(7)]);
+        assert_eq!(area.used(), 4 * MIB);
+        drop(files);
+        assert_eq!((area.used(), area.quota.files.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn a_file_that_does_not_fit_is_refused_before_it_is_written_and_harms_no_other() {
+        let (area, [first, second]) = files_of([1, 2]);
+        assert_eq!(first.grow_to(1 << 60).unwrap_err().state, SqlState::DISK_FULL);
+        assert_eq!((area.used(), first_byte(&second)), (3 * MIB, Ok(7)));
+    }
+}
