@@ -18,6 +18,9 @@
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
 //!   never waits for much larger ones to end.
 //!
+//! A query that is run again for want of memory asks for half of the pool. While one such runs, the others stand aside, so
+//! that they do not hold up their lanes.
+//!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
 //! wait with it.
 //!
@@ -61,6 +64,8 @@ pub struct Demand {
     pub blocks_others: bool,
     /// Whether it is a probe, which may be waiting for memory that its own statement holds.
     pub is_probe: bool,
+    /// Whether it is being run again because it was refused memory.
+    pub is_memory_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,6 +190,9 @@ impl<T> Queue<T> {
     }
 
     fn has_turn(&self, demand: &Demand, now: Instant) -> bool {
+        if demand.is_memory_retry && self.running.values().any(|running| running.demand.is_memory_retry) {
+            return false;
+        }
         match self.lane(demand) {
             Lane::Short => true,
             Lane::Load => {
@@ -229,7 +237,7 @@ impl<T> Queue<T> {
 
 pub struct Admission {
     queue: Mutex<Queue<oneshot::Sender<()>>>,
-    /// Held by the one query that is running again after it was refused memory.
+    /// Held by the one query that is running again, on a coordinator alone, after it was refused memory.
     memory_retry: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -272,7 +280,7 @@ impl Admission {
         Ok(ticket)
     }
 
-    /// Retries for memory ask for a large minimum, so they take turns outside the queue and cannot clog it.
+    /// Retries for memory ask for a large minimum, so those that do not go through the queue take turns here.
     pub async fn permit_memory_retry(&self) -> MemoryRetryPermit {
         MemoryRetryPermit { _guard: self.memory_retry.clone().lock_owned().await }
     }
@@ -313,6 +321,7 @@ mod tests {
             is_load: false,
             blocks_others: false,
             is_probe: false,
+            is_memory_retry: false,
         }
     }
 
@@ -324,6 +333,15 @@ mod tests {
 
     fn started(queue: &mut Queue<&'static str>, now: Instant) -> Vec<&'static str> {
         std::iter::from_fn(|| queue.start_next(now)).collect()
+    }
+
+    #[test]
+    fn a_second_retry_for_memory_does_not_hold_up_its_lane() {
+        let retry = Demand { is_memory_retry: true, ..demand(50, 100) };
+        let mut queue = queue_of(&[(retry, "retry"), (retry, "second"), (demand(20, 100), "other")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["retry", "other"]);
+        queue.leave(1);
+        assert_eq!(started(&mut queue, Instant::now()), ["second"]);
     }
 
     #[test]

@@ -121,6 +121,9 @@ impl Attempt<'_> {
 
         self.record.queue(&planned, segments.len());
         let admitted = self.admit(&planned, need, &segments).await?;
+        // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
+        let needs_permit = self.is_memory_retry && admitted.is_none();
+        let _permit = if needs_permit { Some(self.view.leader.permit_memory_retry().await?) } else { None };
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
@@ -173,7 +176,8 @@ impl Attempt<'_> {
             return Ok(None);
         }
         let work = Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64);
-        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: false, is_probe: self.is_probe };
+        let Attempt { is_load, is_probe, is_memory_retry, .. } = *self;
+        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
         let ReadView { leader, snapshot, txn, .. } = self.view;
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;

@@ -169,7 +169,7 @@ impl Dispatch {
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
-        let mut memory_retry = None;
+        let mut is_memory_retry = false;
         let mut latest = None;
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.checkpoints.rounds() as u64)
@@ -177,7 +177,6 @@ impl Dispatch {
         loop {
             let progress_before = progress(&latest);
             let began = Instant::now();
-            let is_memory_retry = memory_retry.is_some();
             let attempt = async {
                 let Some(replay) = &mut replay else {
                     return self.attempt(options, delivery, client_data.take(), is_memory_retry, &mut latest).await;
@@ -187,7 +186,7 @@ impl Dispatch {
             };
             let error = match attempt.await {
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && !is_memory_retry => error,
                 outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
@@ -210,11 +209,11 @@ impl Dispatch {
             }
             self.record.retry(&error);
             if error.retry == Retry::WithMoreMemory {
-                // There is one permit, and it is not to be held while waiting for a client.
+                // Half of the pool is not to be held while waiting for a client.
                 if let Some(replay) = &mut replay {
                     replay.gather().await?;
                 }
-                memory_retry = Some(self.view.leader.permit_memory_retry().await?);
+                is_memory_retry = true;
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;
