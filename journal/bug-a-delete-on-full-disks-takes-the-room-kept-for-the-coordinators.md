@@ -9,5 +9,5 @@ and a checkpoint that only shortens the log is put off. A draft that fails is re
 
 **Test.** The reproduction. With twice its rows, run by hand, the disks also kept their 32 MiB, and a smaller DELETE then went through.
 
-**Cost.** A nearly full disk refuses some writes that would just have fitted. A mirror does not ask: one whose disk is much fuller than its
-primary's can still take the last room, as can many copies on one disk that all prepare at the same moment.
+**Cost.** A nearly full disk refuses some writes that would just have fitted. [A mirror asks too](bug-a-mirror-takes-the-room-kept-for-the-coordinators.md).
+Many copies on one disk that all prepare at the same moment can still take the last room.

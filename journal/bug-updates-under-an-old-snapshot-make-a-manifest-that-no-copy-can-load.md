@@ -17,4 +17,4 @@ An independent review found that a row then counted twice if both an open transa
 
 **Cost.** No format changed. A scan merges a file's recent deletes itself, where the listing once did so for all scans. A mirror hands each write set to a blocking thread. A record of over 1 MiB is encoded twice.
 
-**Left.** Each statement's deletes from a file still take 120 bytes until the horizon passes them, which [the limit on files](bug-many-small-files-fill-a-segment-and-every-query-fails.md) bounds. The log still grows under an old snapshot, and [commits wait for it](bug-commits-wait-over-a-minute-for-a-large-manifest.md).
+**Left.** Each statement's deletes from a file still take 120 bytes until the horizon passes them, which [the limit on files](bug-many-small-files-fill-a-segment-and-every-query-fails.md) bounds. The log still grows under an old snapshot, but [commits no longer wait for it](bug-commits-wait-over-a-minute-for-a-large-manifest.md).

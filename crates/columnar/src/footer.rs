@@ -3,7 +3,7 @@
 //! A wide table's footer is large, and most scans want a few of its columns. So the cache keeps only the columns of a
 //! large footer that have been asked for, and reads the footer again when another is.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::Array;
 use foldhash::HashMap;
@@ -39,6 +39,8 @@ pub(crate) struct PartialFooter {
     /// In the order of their positions among the file's columns.
     columns: Vec<(usize, ColumnIndex)>,
     pub sketch: Option<Extent>,
+    /// Lasts as long as the manifest, a transaction or a scan has the file.
+    summary: Weak<FileSummary>,
 }
 
 pub(crate) struct ColumnIndex {
@@ -145,7 +147,8 @@ impl PartialFooter {
             let mut columns: Vec<_> =
                 columns.into_iter().enumerate().filter(|(position, _)| is_kept[*position]).collect();
             columns.shrink_to_fit();
-            let footer = Arc::new(PartialFooter { block_starts, columns, sketch });
+            let footer =
+                Arc::new(PartialFooter { block_starts, columns, sketch, summary: Arc::downgrade(&file.summary) });
             CACHE.lock().insert(cache_key(file), footer.clone());
             Ok(footer)
         })
@@ -198,6 +201,15 @@ fn cache_key(file: &VisibleFile) -> CacheKey {
 }
 
 static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
+
+/// Drops the cached footers of files that are gone. They would otherwise fill the cache, however small the tables.
+pub fn forget_footers_of_removed_files() {
+    let is_wanted = |_: &CacheKey, footer: &mut Arc<PartialFooter>| footer.summary.strong_count() > 0;
+    let cache = &mut *CACHE.lock();
+    cache.old.retain(is_wanted);
+    let removed = cache.young.extract_if(|key, footer| !is_wanted(key, footer));
+    cache.young_bytes -= removed.map(|(_, footer)| footer.held_bytes()).sum::<usize>();
+}
 
 /// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
 #[derive(Default)]

@@ -14,6 +14,7 @@ use model::call::{Address, Lane};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use trust::{Credentials, PreAuthQueue};
 
@@ -21,6 +22,7 @@ use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
 use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
+use crate::watchdog::AtWork;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
@@ -30,6 +32,8 @@ const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A copy that has answered one query has connections for rows to most others, so those go sooner.
+const ROWS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection that this process dialled.
 #[derive(Clone)]
@@ -45,6 +49,8 @@ struct Dialled {
     dial: Dial,
     last_used: Instant,
     last_checked: Instant,
+    /// A call that was made after `last_used`. Once it is answered, the peer has read all that was sent.
+    last_call: Option<(Instant, JoinHandle<bool>)>,
 }
 
 impl Dialled {
@@ -176,7 +182,10 @@ impl Network {
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
                 let now = Instant::now();
-                dials.insert(to.to_owned(), Dialled { dial: dial.clone(), last_used: now, last_checked: now });
+                dials.insert(
+                    to.to_owned(),
+                    Dialled { dial: dial.clone(), last_used: now, last_checked: now, last_call: None },
+                );
                 dial
             }
         };
@@ -233,14 +242,22 @@ impl Network {
         let links_in_use = self.mailboxes.links_in_use();
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
         let now = Instant::now();
-        for dials in self.dials.lock().values_mut() {
-            dials.retain(|_, Dialled { dial, last_used, .. }| {
-                let Some(Ok(Connection { link, pending })) = dial.peek() else { return dial.peek().is_none() };
+        for (lane, dials) in self.dials.lock().iter_mut() {
+            dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
+                let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
+                let Connection { link, pending } = connection;
                 if !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link)) {
                     *last_used = now;
                 }
-                if now.saturating_duration_since(*last_used) >= IDLE_TIMEOUT {
+                let idle_for = now.saturating_duration_since(*last_used);
+                let answer = last_call.take().filter(|(began, _)| began > last_used);
+                if idle_for >= IDLE_TIMEOUT || matches!(answer.and_then(|(_, it)| it.now_or_never()), Some(Ok(true))) {
                     link.close();
+                } else if *lane == Lane::Rows && idle_for >= ROWS_IDLE_TIMEOUT {
+                    // A peer that is starved or paused may not have read a query's last rows, and closing could lose them.
+                    let (connection, to) = (connection.clone(), to.clone());
+                    let call = async move { connection.call(&to, &AtWork(Vec::new())).await.is_ok() };
+                    *last_call = Some((now, tokio::spawn(call)));
                 }
                 !link.is_closed()
             });
@@ -254,7 +271,7 @@ impl Network {
         let mut due = Vec::new();
         let mut dials = self.dials.lock();
         let all = dials.iter_mut().flat_map(|(lane, dials)| dials.iter_mut().map(move |dialled| (*lane, dialled)));
-        for (lane, (address, Dialled { dial, last_used, last_checked })) in all {
+        for (lane, (address, Dialled { dial, last_used, last_checked, .. })) in all {
             let Some(Ok(connection)) = dial.peek() else { continue };
             let is_routine = lane != Lane::Control && *last_used > *last_checked && now >= *last_checked + routine;
             if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {

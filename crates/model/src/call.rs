@@ -12,7 +12,7 @@ pub enum Lane {
     Control,
     /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
     Log,
-    /// One of the connections over which a large manifest is fetched, while commits wait.
+    /// One of the connections over which a large manifest is fetched.
     Manifest(u8),
     /// Whole files.
     Files,

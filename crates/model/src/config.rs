@@ -479,9 +479,14 @@ impl ClusterConfig {
         self.hosts.iter().filter(|other| other.address == self.host(host).address).count()
     }
 
-    /// The sum of the caps on a host: its own process, its primaries and mirrors, one tail, and any coordinator.
+    /// The sum of the caps on a host: its own process, its primaries and mirrors, its share of a dead host's, and any
+    /// coordinator.
     pub fn memory_needed(&self, host: HostId) -> ByteSize {
-        let segment_sized = self.segment_memory.0.saturating_mul(2 * u64::from(self.segments_per_host) + 2);
+        let copies = 2 * u64::from(self.segments_per_host);
+        let survivors = self.hosts.len() as u64 - 1;
+        // A tail needs a host that has no copy of its segment.
+        let tails = if survivors < 2 { 1 } else { copies.div_ceil(survivors) };
+        let segment_sized = self.segment_memory.0.saturating_mul(1 + copies + tails);
         let coordinators = self.coordinator_memory.0.saturating_mul(self.coordinators_on(host).count() as u64);
         ByteSize(segment_sized.saturating_add(coordinators))
     }
@@ -552,6 +557,14 @@ mod tests {
             addresses.extend((0..config.slots_per_host()).map(|slot| config.slot_address(host, Slot(slot))));
         }
         addresses
+    }
+
+    #[test]
+    fn a_host_needs_memory_for_its_share_of_a_dead_hosts_copies() {
+        for (hosts, processes) in [(3, 13), (4, 12), (48, 10)] {
+            let config = loopback(hosts, 4).unwrap();
+            assert_eq!(config.memory_needed(HostId(0)).0, processes * config.segment_memory.0 + (1 << 30));
+        }
     }
 
     #[test]

@@ -133,6 +133,12 @@ impl Replica {
         applied < self.membership.base
     }
 
+    /// Whether to take another copy's manifest, which stands at `theirs`. Even one from before the base is of use to a
+    /// copy with write sets that it cannot yet apply. If the primary has been lost, nobody else can apply those commits.
+    pub fn wants_manifest_at(&self, theirs: CommitNumber, has_prepared: bool) -> bool {
+        has_prepared || !self.needs_manifest(theirs)
+    }
+
     /// The other copies, in the order in which to ask them for a manifest or a file.
     pub fn peers(&self) -> Vec<Place> {
         let Membership { primary, mirror, copies, .. } = &self.membership;
@@ -176,10 +182,10 @@ impl Replica {
         self.may_act(self.membership.primary, prepare.txn, prepare.epoch, applied >= prepare.last_commit)
     }
 
-    /// Whether this copy, as the mirror, may take a transaction. It needs the manifest first, though not the old files,
-    /// so that it can apply the commit.
-    pub fn may_mirror(&self, txn: TxnId, epoch: Epoch, applied: CommitNumber) -> Readiness {
-        self.may_act(self.membership.mirror, txn, epoch, !self.needs_manifest(applied))
+    /// Whether this copy, as the mirror, may take a transaction. It needs neither the old files nor the manifest: it
+    /// keeps the write set, and the log keeps the link, until it can apply the commit.
+    pub fn may_mirror(&self, txn: TxnId, epoch: Epoch) -> Readiness {
+        self.may_act(self.membership.mirror, txn, epoch, true)
     }
 
     fn may_act(&self, role: Option<Member>, txn: TxnId, epoch: Epoch, is_current: bool) -> Readiness {

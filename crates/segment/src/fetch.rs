@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
@@ -44,6 +45,8 @@ pub struct Fetcher {
     small_turns: Semaphore,
     large_turns: Semaphore,
     chunks: AtomicU64,
+    /// When the attempt to read a manifest began, if one is under way.
+    manifest_asked_at: Mutex<Option<Instant>>,
 }
 
 impl Fetcher {
@@ -56,6 +59,7 @@ impl Fetcher {
             small_turns,
             large_turns,
             chunks: AtomicU64::new(0),
+            manifest_asked_at: Mutex::default(),
         })
     }
 
@@ -81,6 +85,18 @@ impl Fetcher {
 
     /// Reads another copy's log by way of the disk.
     pub async fn manifest_of(&self, place: Place) -> Result<Option<Recovered>> {
+        *self.manifest_asked_at.lock() = Some(Instant::now());
+        let outcome = self.read_manifest(place).await;
+        *self.manifest_asked_at.lock() = None;
+        outcome
+    }
+
+    /// How long the manifest that is being read has taken so far.
+    pub fn manifest_time(&self) -> Duration {
+        self.manifest_asked_at.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    async fn read_manifest(&self, place: Place) -> Result<Option<Recovered>> {
         let mut draft = self.new_draft().await?;
         let mut pieces = pin!(stripes::read(|piece| self.peers.log_piece(place, piece)));
         while let Some(piece) = pieces.try_next().await? {

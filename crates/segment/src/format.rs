@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use model::{Epoch, SegmentId};
 use protocol::Member;
-use storage::{FileId, FileRecord, WorkUpdate, WriteSet};
+use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 
-use crate::mirroring::{Mirror, MirrorWork, Mirrored, Offer};
+use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 
@@ -19,7 +19,10 @@ model::formats! {
         1 => Fetching { 0 => chunks_fetched: u64, 1 => is_receiving: bool },
         2 => NotTheMirror,
         #[since(V2)] 63 => HasWork(0 => change: u64),
+        #[since(V3)] 200 => HasPart,
     }
+
+    #[since(V3)] call MirrorPart { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => part: WriteSetPart }
 
     #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 

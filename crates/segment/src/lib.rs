@@ -52,7 +52,7 @@ use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 pub use storage::predates_first_release;
 pub use storage::{Identity, last_scrub, watermark_in};
 
-use crate::mirroring::{Mirror, MirrorWork, Offer};
+use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -84,6 +84,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
+    answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));

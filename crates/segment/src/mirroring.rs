@@ -2,7 +2,7 @@
 //!
 //! The primary tells the mirror of each file as it is written, so a load is mostly mirrored by the time it commits.
 //! That is only a head start. What counts is the [`Mirror`] call, which names every file again, and so works as well
-//! with a mirror that was appointed a moment ago.
+//! with a mirror that was appointed a moment ago. A long write set goes as several [`MirrorPart`] calls instead.
 //!
 //! A [`MirrorWork`] call gives the mirror each statement as it ends, so that it can take the transaction over. The
 //! mirror keeps those outside its log, as the primary does, and no commit relies on them.
@@ -11,6 +11,7 @@
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -18,10 +19,11 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, Lane};
-use model::{Epoch, Result, SegmentId, SqlState, TxnId};
+use model::version::{self, FormatVersion};
+use model::{Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
-use protocol::{Member, Membership, Preparation, Prepare, Readiness, Vote};
-use storage::{FileRecord, WorkUpdate, WriteSet};
+use protocol::{Member, Membership, Preparation, Prepare, Readiness, Replica, Vote, WriteSetDigest};
+use storage::{Assembly, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 use tokio::time::{sleep, timeout};
 
 use crate::fetch::Urgency;
@@ -39,6 +41,11 @@ const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// it takes the mirror for stalled, which would hold up every other commit.
 const FULL_MEMORY_PATIENCE: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Commits wait this long for a manifest that is on its way. One that cannot be had at all keeps them waiting, so that
+/// the leader finds another mirror.
+const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
+/// What a mirror without a manifest may hold of the transactions that it cannot apply yet.
+const MOST_UNAPPLIED_BYTES: usize = 32 << 20;
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.
 pub struct Mirror {
@@ -58,11 +65,27 @@ pub enum Mirrored {
     NotTheMirror,
     /// The answer to [`MirrorWork`]: the number of the last change that it has.
     HasWork(u64),
+    /// The answer to a [`MirrorPart`] that is not the last.
+    HasPart,
 }
 
 impl Call for Mirror {
     type Reply = Mirrored;
     const NAME: &'static str = "mirror";
+    const LANE: Lane = Lane::Log;
+    const CANCELLABLE: bool = true;
+}
+
+/// The same for a part of a long write set. The mirror flushes the whole when it has the last.
+pub struct MirrorPart {
+    pub(crate) segment: SegmentId,
+    pub(crate) epoch: Epoch,
+    pub(crate) part: WriteSetPart,
+}
+
+impl Call for MirrorPart {
+    type Reply = Mirrored;
+    const NAME: &'static str = "mirror_part";
     const LANE: Lane = Lane::Log;
     const CANCELLABLE: bool = true;
 }
@@ -131,13 +154,12 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     };
     #[cfg(feature = "next-format")]
     crate::next_format::announce_prepare(server, mirror).await?;
-    let writes = prepare_here(server, call).await?;
+    let Prepared { writes, parts, digest } = prepare_here(server, call).await?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.unless_ended(call.txn, || server.store.accept(writes.clone()))?;
-    let digest = call.wants_digest.then(|| writes.digest()).transpose()?;
 
-    let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
-    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(server, mirror, call.epoch, &request)) };
+    let both =
+        async { tokio::try_join!(server.store.flushed(), send_write_set(server, mirror, call.epoch, writes, parts)) };
     debug_assert!(
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"
@@ -157,13 +179,43 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     Ok(preparation.vote(&server.replica.borrow()).unwrap_or(Vote::Superseded))
 }
 
-/// Following deleted rows through a compaction may read the disk.
-async fn prepare_here(server: &Server, call: &Prepare) -> Result<Arc<WriteSet>> {
+struct Prepared {
+    writes: Arc<WriteSet>,
+    /// Empty if it goes whole.
+    parts: Vec<WriteSetPart>,
+    digest: Option<WriteSetDigest>,
+}
+
+/// Following deleted rows through a compaction may read the disk, and so may measuring a long write set.
+async fn prepare_here(server: &Server, call: &Prepare) -> Result<Prepared> {
     let store = server.store.clone();
-    let txn = call.txn;
+    let Prepare { txn, wants_digest, .. } = *call;
     let statements = call.statements.clone();
-    let prepare = move || store.prepare(txn, &statements);
-    if server.store.changes_rows(txn) { crate::blocking(prepare).await } else { prepare() }
+    let prepare = move || {
+        let writes = store.prepare(txn, &statements)?;
+        let parts = writes.parts().into_iter().flatten().collect();
+        let digest = wants_digest.then(|| writes.digest()).transpose()?;
+        Ok(Prepared { writes, parts, digest })
+    };
+    if wants_digest || server.store.is_slow_to_prepare(txn) { crate::blocking(prepare).await } else { prepare() }
+}
+
+async fn send_write_set(
+    server: &Server,
+    mirror: Member,
+    epoch: Epoch,
+    writes: Arc<WriteSet>,
+    parts: Vec<WriteSetPart>,
+) -> Result<Mirrored> {
+    let segment = server.segment;
+    let mut last_answer = None;
+    for part in parts {
+        last_answer = Some(send_to_mirror(server, mirror, epoch, &MirrorPart { segment, epoch, part }).await?);
+    }
+    match last_answer {
+        Some(answer) => Ok(answer),
+        None => send_to_mirror(server, mirror, epoch, &Mirror { segment, epoch, writes }).await,
+    }
 }
 
 /// Returns when the mirror has all the work that a transaction has done so far.
@@ -202,7 +254,7 @@ async fn send_to_mirror(
     let mut first_refusal = None;
     loop {
         match server.peers.call(mirror.place, request).await {
-            Ok(done @ (Mirrored::FlushedBy(_) | Mirrored::HasWork(_))) => return Ok(done),
+            Ok(done @ (Mirrored::FlushedBy(_) | Mirrored::HasWork(_) | Mirrored::HasPart)) => return Ok(done),
             Ok(Mirrored::Fetching { chunks_fetched, is_receiving }) => {
                 if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
                     last_progress = Some(chunks_fetched);
@@ -233,20 +285,46 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
         ControlFlow::Continue(me) => me,
         ControlFlow::Break(answer) => return Ok(answer),
     };
-    if timeout(PROGRESS_EVERY, server.store.checkpointed()).await.is_err() {
-        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched(), is_receiving: false });
+    flush_as_mirror(&server, me, writes).await
+}
+
+pub async fn mirror_part(server: Arc<Server>, call: MirrorPart) -> Result<Mirrored> {
+    check_segment(server.segment, call.segment)?;
+    let MirrorPart { epoch, part, .. } = call;
+    let txn = part.writes.txn;
+    let me = match fetch_as_mirror(&server, txn, epoch, part.writes.files().collect()).await? {
+        ControlFlow::Continue(me) => me,
+        ControlFlow::Break(answer) => return Ok(answer),
+    };
+    place(&server, part.writes.clone()).await?;
+    match server.assemblies.add(epoch, part)? {
+        Some(writes) => flush_as_mirror(&server, me, writes).await,
+        None => Ok(Mirrored::HasPart),
     }
-    let txn = writes.txn;
+}
+
+async fn place(server: &Server, writes: Arc<WriteSet>) -> Result<()> {
     let store = server.store.clone();
-    let received = writes.clone();
-    crate::blocking(move || {
-        store.place_prepared(&received);
-        Ok(())
-    })
-    .await?;
-    server.unless_ended(txn, || server.store.accept(writes))?;
-    server.store.flushed().await?;
-    Ok(Mirrored::FlushedBy(me))
+    crate::blocking(move || store.place_prepared(&writes)).await
+}
+
+async fn flush_as_mirror(server: &Server, me: Member, writes: Arc<WriteSet>) -> Result<Mirrored> {
+    let progress = |is_receiving| Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched(), is_receiving };
+    if timeout(PROGRESS_EVERY, server.store.checkpointed()).await.is_err() {
+        return Ok(progress(false));
+    }
+    place(server, writes.clone()).await?;
+    server.unless_ended(writes.txn, || server.store.accept(writes))?;
+    // A long write set, this or another, is flushed in steps. Those must not be taken for a stall.
+    let flushed_before = server.store.bytes_flushed_in_steps();
+    let mut flushed = pin!(server.store.flushed());
+    loop {
+        match timeout(PROGRESS_EVERY, &mut flushed).await {
+            Ok(outcome) => return outcome.map(|()| Mirrored::FlushedBy(me)),
+            Err(_) if server.store.bytes_flushed_in_steps() > flushed_before => return Ok(progress(true)),
+            Err(_) => {}
+        }
+    }
 }
 
 /// The mirror's side of [`mirror_work`].
@@ -257,14 +335,10 @@ pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirror
         return Ok(answer);
     }
     let store = server.store.clone();
-    let update = crate::blocking(move || {
-        store.place_work(&update);
-        Ok(update)
-    })
-    .await?;
+    let update = crate::blocking(move || store.place_work(&update).map(|()| update)).await?;
     // The epoch may have ended during the fetch. This lock keeps it from ending before the changes are applied.
     let replica = server.replica.borrow();
-    if replica.may_mirror(update.txn, epoch, server.store.applied()) != Readiness::Ready {
+    if replica.may_mirror(update.txn, epoch) != Readiness::Ready {
         return Ok(Mirrored::NotTheMirror);
     }
     server.store.follow_work(&update).map(Mirrored::HasWork)
@@ -278,7 +352,11 @@ async fn fetch_as_mirror(
     files: Vec<&Arc<FileRecord>>,
 ) -> Result<ControlFlow<Mirrored, Member>> {
     let ready = async {
-        let admitted = server.admit(|replica| replica.may_mirror(txn, epoch, server.store.applied())).await;
+        let readiness = |replica: &Replica| match replica.may_mirror(txn, epoch) {
+            Readiness::Ready if waits_for_manifest(server, replica) => Readiness::Behind,
+            readiness => readiness,
+        };
+        let admitted = server.admit(readiness).await;
         let lacking = files.iter().filter(|file| admitted.is_some() && !server.store.files().has(file));
         let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file, Urgency::Commit)).collect();
         try_join_all(transfers).await.map(|_| admitted)
@@ -289,6 +367,40 @@ async fn fetch_as_mirror(
         return Ok(ControlFlow::Break(Mirrored::Fetching { chunks_fetched, is_receiving }));
     };
     Ok(admitted?.map_or(ControlFlow::Break(Mirrored::NotTheMirror), |replica| ControlFlow::Continue(replica.me())))
+}
+
+/// A long manifest is fetched behind the commits, as old files are.
+fn waits_for_manifest(server: &Server, replica: &Replica) -> bool {
+    let may_go_on = || {
+        version::allows(FormatVersion::V3)
+            && server.fetcher.manifest_time() >= MANIFEST_PATIENCE
+            && server.store.unapplied_bytes() < MOST_UNAPPLIED_BYTES
+    };
+    replica.needs_manifest(server.store.applied()) && !may_go_on()
+}
+
+/// The parts that a mirror has of long write sets. They are kept until the transaction or the epoch ends, since the last
+/// may be sent again.
+#[derive(Default)]
+pub struct Assemblies(Mutex<HashMap<(Epoch, TxnId), Assembly>>);
+
+impl Assemblies {
+    pub fn follow(&self, replica: &Replica) {
+        self.0.lock().retain(|(epoch, txn), _| replica.may_mirror(*txn, *epoch) == Readiness::Ready);
+    }
+
+    /// Returns the whole write set, if this part is its last.
+    fn add(&self, epoch: Epoch, part: WriteSetPart) -> Result<Option<Arc<WriteSet>>> {
+        let is_last = part.is_last;
+        let mut assemblies = self.0.lock();
+        let assembly = assemblies.entry((epoch, part.writes.txn)).or_default();
+        assembly.add(part);
+        let Some(complete) = is_last.then(|| assembly.clone()) else { return Ok(None) };
+        // Heartbeats take the lock.
+        drop(assemblies);
+        let whole = complete.whole().ok_or_else(|| SqlError::interrupted("the mirror lacks a part of a write set"))?;
+        Ok(Some(Arc::new(whole)))
+    }
 }
 
 /// Since when each prepare has seen no progress from the mirror.

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
-use crate::mirroring::Stalls;
+use crate::mirroring::{Assemblies, Stalls};
 use crate::orphans::Orphans;
 use crate::peers::Peers;
 use crate::probes::Probes;
@@ -41,6 +41,7 @@ pub struct Server {
     pub lags: Stalls,
     /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
+    pub assemblies: Assemblies,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
     pub backfill_rate: ByteSize,
@@ -86,6 +87,7 @@ impl Server {
             load: Mutex::new(LoadGauge::new()),
             lags,
             stalls,
+            assemblies: Assemblies::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(place.host),
@@ -111,6 +113,10 @@ impl Server {
                 *replica = nobody_at(replica.me().place);
             }
             self.store.set_tenure(replica.tenure());
+            self.assemblies.follow(replica);
+            if replica.needs_manifest(self.store.applied()) {
+                self.store.discard_ended_work(&heartbeat.open);
+            }
             self.store.reclaim(heartbeat.horizon, heartbeat.live_storages.as_ref().filter(|_| is_at_end));
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");

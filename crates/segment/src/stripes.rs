@@ -1,6 +1,6 @@
 //! Reads another copy's log over many connections at once.
 //!
-//! A segment's commits wait until its new mirror has the manifest. A full link gives each connection an equal share, and
+//! A new mirror keeps each commit in memory until it has the manifest. A full link gives each connection an equal share, and
 //! queries have one to every segment, so a single connection may get a twentieth. The log is therefore read in stripes,
 //! which together get about as much as all the rest. The log's chain of hashes vouches for the reassembled whole.
 //!

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use model::{ByteSize, Result};
+use model::{ByteSize, Result, StorageId};
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -43,7 +43,7 @@ pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
     }
 }
 
-/// Commits wait for a new mirror's manifest, so this never queues behind backfill.
+/// A new mirror can apply no commit without a manifest, so this never queues behind backfill.
 async fn keep_manifest_current(server: &Server) -> Infallible {
     loop {
         let _ = server.replica.subscribe().wait_for(|replica| replica.needs_manifest(server.store.applied())).await;
@@ -55,16 +55,26 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
 
 async fn adopt_a_manifest(server: &Server) -> bool {
     for place in server.peers.places() {
-        match server.fetcher.manifest_of(place).await {
-            Ok(Some(manifest)) if !server.replica.borrow().needs_manifest(manifest.applied()) => {
-                tracing::info!(host = %place.host, applied = %manifest.applied(), "took a manifest");
-                server.adopt(manifest);
-                return true;
+        let manifest = match server.fetcher.manifest_of(place).await {
+            Ok(Some(manifest)) => manifest,
+            Ok(None) => continue,
+            Err(error) => {
+                tracing::debug!(%error, "could not fetch a manifest");
+                continue;
             }
-            // The primary is only a flush away from the base, and the copies after it may take long not to answer.
-            Ok(Some(_)) if server.replica.borrow().membership().primary.is_some_and(|it| it.place == place) => break,
-            Ok(_) => {}
-            Err(error) => tracing::debug!(%error, "could not fetch a manifest"),
+        };
+        let applied = manifest.applied();
+        let replica = server.replica.borrow().clone();
+        let is_recent = !replica.needs_manifest(applied);
+        if replica.wants_manifest_at(applied, server.store.has_prepared())
+            && (is_recent || applied > server.store.applied())
+        {
+            tracing::info!(host = %place.host, %applied, "took a manifest");
+            server.adopt(manifest);
+        }
+        // The primary is only a flush away from the base, and the copies after it may take long not to answer.
+        if is_recent || replica.membership().primary.is_some_and(|it| it.place == place) {
+            return is_recent;
         }
     }
     false
@@ -187,8 +197,17 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
         sleep(LOOK_EVERY).await;
         let store = server.store.clone();
         let untidy = blocking(move || store.tidy().map(|()| store.untidy())).await?;
-        *server.untidy.lock() = untidy.into_iter().take(MOST_UNTIDY_REPORTED).collect();
+        *server.untidy.lock() = some_to_report(untidy);
     }
+}
+
+/// The leader passes over some tables, such as those that were dropped and that a snapshot still sees. So that they cannot
+/// crowd the others out, half of the report is those that changed last, and the rest is drawn by lot.
+fn some_to_report(mut untidy: Vec<StorageId>) -> Vec<StorageId> {
+    let latest = untidy.len().min(MOST_UNTIDY_REPORTED / 2);
+    untidy[latest..].shuffle(&mut rand::rng());
+    untidy.truncate(MOST_UNTIDY_REPORTED);
+    untidy
 }
 
 /// Makes trial flushes to measure the disk. A copy without a role has nothing else to flush, and giving it a role to

@@ -12,13 +12,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use memory::KEPT_FOR_LOGS_BYTES;
 use parking_lot::Mutex;
 
 use crate::settings::Medium;
 
 /// Less than this will not hold one more file of a load.
-const LEAST_FREE_BYTES: u64 = 64 << 20;
-const KEPT_FOR_LOGS_BYTES: u64 = LEAST_FREE_BYTES / 2;
+const LEAST_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
 /// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
@@ -145,6 +145,11 @@ pub(crate) fn check_room_to_log(log: &Path, bytes: u64) -> io::Result<()> {
         return Ok(());
     }
     require_free(log, ROOM_PER_LOGGED_BYTE * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
+}
+
+/// The same for another copy's log, which is on the disk already.
+pub(crate) fn check_room_to_adopt(log: &Path, bytes: u64) -> io::Result<()> {
+    if bytes <= SHORT_RECORD_BYTES { Ok(()) } else { require_free(log, 2 * bytes + KEPT_FOR_SHORT_RECORDS_BYTES) }
 }
 
 fn require_free(path: &Path, bytes: u64) -> io::Result<()> {

@@ -47,7 +47,8 @@ pub struct Files {
     present: Mutex<HashMap<FileId, (u64, Condition)>>,
     /// Rises after any file has stopped being sound.
     doubts: AtomicU64,
-    open: Mutex<HashMap<FileId, Arc<File>>>,
+    /// Each descriptor, and whether it has been used since [`Files::close_idle`] was last called.
+    open: Mutex<HashMap<FileId, (Arc<File>, bool)>>,
     drafts: AtomicU64,
     disk: Disk,
     other_copy: OtherCopy,
@@ -184,7 +185,10 @@ impl Files {
     }
 
     fn descriptor(&self, id: FileId) -> io::Result<Arc<File>> {
-        let cached = self.open.lock().get(&id).cloned();
+        let cached = self.open.lock().get_mut(&id).map(|(file, is_used)| {
+            *is_used = true;
+            file.clone()
+        });
         cached.map_or_else(|| self.open_and_cache(id), Ok)
     }
 
@@ -199,8 +203,14 @@ impl Files {
         {
             open.remove(&any);
         }
-        open.insert(id, file.clone());
+        open.insert(id, (file.clone(), true));
         Ok(file)
+    }
+
+    /// Closes the files that nobody has read since the last call.
+    pub(crate) fn close_idle(&self) {
+        let idle: Vec<_> = self.open.lock().extract_if(|_, (_, is_used)| !std::mem::take(is_used)).collect();
+        drop(idle);
     }
 
     fn forget_descriptor(&self, id: FileId) {

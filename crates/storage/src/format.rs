@@ -19,7 +19,7 @@ use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
 use crate::transaction::{Bundle, Change, WorkUpdate};
 use crate::write_set::{Successor, TableWrites};
-use crate::{FileId, FileRecord, WriteSet};
+use crate::{FileId, FileRecord, WriteSet, WriteSetPart};
 
 model::formats! {
     struct Move {
@@ -44,6 +44,7 @@ model::formats! {
         3 => Prepared(0 => write_set: Arc<WriteSet>),
         4 => Committed { 0 => commit: CommitNumber, 1 => txn: TxnId, 2 => horizon: CommitNumber },
         5 => Dropped { 0 => horizon: CommitNumber, 1 => storages: Vec<StorageId> },
+        #[since(V3)] 200 => PreparedPart(0 => part: WriteSetPart),
         #[cfg(feature = "next-format")]
         1000 => Remark(0 => text: String),
     }
@@ -93,6 +94,8 @@ model::formats! {
         2 => tables: BTreeMap<StorageId, TableWrites>,
         #[since(V2)] 63 => label: Option<Epoch>,
     }
+
+    struct WriteSetPart { 0 => start: u64, 1 => end: u64, 2 => is_last: bool, 3 => writes: Arc<WriteSet> }
 
     struct WorkUpdate { 0 => txn: TxnId, 1 => after: WorkPosition, 2 => changes: Vec<(u64, Arc<Change>)> }
 

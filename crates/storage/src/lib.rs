@@ -37,6 +37,7 @@ mod store;
 mod superseded;
 mod transaction;
 mod write_set;
+mod write_set_parts;
 
 pub use census::Census;
 pub use compaction::Goal;
@@ -51,3 +52,4 @@ pub use statement::{FileBuilder, Statement};
 pub use store::Store;
 pub use transaction::WorkUpdate;
 pub use write_set::{FileId, FileRecord, WriteSet};
+pub use write_set_parts::{Assembly, WriteSetPart};

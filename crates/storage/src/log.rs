@@ -16,10 +16,10 @@ use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::WriteSet;
 use crate::long_records;
 use crate::manifest::Entry;
 use crate::write_set::LARGEST_WRITE_SET_BYTES;
+use crate::{WriteSet, WriteSetPart};
 
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
@@ -49,6 +49,8 @@ pub(crate) enum Record {
         horizon: CommitNumber,
     },
     Prepared(Arc<WriteSet>),
+    /// A long write set is logged as its parts, one after the other.
+    PreparedPart(WriteSetPart),
     Committed {
         commit: CommitNumber,
         txn: TxnId,

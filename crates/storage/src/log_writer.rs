@@ -22,8 +22,8 @@ use crate::{Files, disk};
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
-/// A checkpoint is flushed in steps of this size, so that writing a long one is not taken for a stuck disk.
-const CHECKPOINT_STEP_BYTES: u64 = 16 << 20;
+/// Records are flushed in steps of this size, so that a long checkpoint or write set is not taken for a stuck disk.
+const STEP_BYTES: u64 = 16 << 20;
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 /// How long a log is not due for a rewrite, after there was no room for one.
 const REWRITE_PUT_OFF_FOR: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ pub(crate) struct Progress {
     pub flushed: (u64, End),
     pub busy_since: Option<Instant>,
     pub is_due_for_rewrite: bool,
-    /// The sum of all the steps in which long checkpoints have been flushed.
+    /// The sum of all the steps in which long checkpoints and write sets have been flushed.
     pub stepped_bytes: u64,
     /// The last write's error. A full disk is retried, and success clears the error. Any other error ends the thread.
     pub error: Option<SqlError>,
@@ -209,19 +209,7 @@ impl OpenLog {
         let draft = path.with_extension("new");
         let file = File::create(&draft)?;
         let mut end = End::default();
-        let mut out = BufWriter::with_capacity(64 << 10, &file);
-        let mut flushed_to = 0;
-        for record in records {
-            end.write(&mut out, record)?;
-            if end.offset - flushed_to >= CHECKPOINT_STEP_BYTES {
-                out.flush()?;
-                files.disk().flush(&file)?;
-                note_step(end.offset - flushed_to);
-                flushed_to = end.offset;
-            }
-        }
-        out.flush()?;
-        drop(out);
+        write_records(&file, &mut end, records, files, note_step)?;
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
@@ -260,7 +248,9 @@ impl OpenLog {
         }
         let mut end = self.extent.end;
         // This is the flush that makes a prepared transaction survive a power cut.
-        match write_records(&self.file, &mut end, appended).and_then(|()| files.disk().flush(&self.file)) {
+        match write_records(&self.file, &mut end, appended, files, note_step)
+            .and_then(|()| files.disk().flush(&self.file))
+        {
             Ok(()) => self.extent.end = end,
             Err(error) => return self.cut_to_end().and(Err(error)),
         }
@@ -282,9 +272,34 @@ impl OpenLog {
     }
 }
 
-fn write_records<'a>(file: &File, end: &mut End, records: impl IntoIterator<Item = &'a Record>) -> io::Result<()> {
+fn write_records<'a>(
+    file: &File,
+    end: &mut End,
+    records: impl IntoIterator<Item = &'a Record>,
+    files: &Files,
+    note_step: &dyn Fn(u64),
+) -> io::Result<()> {
     let mut out = BufWriter::with_capacity(64 << 10, file);
-    records.into_iter().try_for_each(|record| end.write(&mut out, record))?;
+    let mut flushed_to = end.offset;
+    let mut write = |record: &Record| {
+        end.write(&mut out, record)?;
+        if end.offset - flushed_to >= STEP_BYTES {
+            out.flush()?;
+            files.disk().flush(file)?;
+            note_step(end.offset - flushed_to);
+            flushed_to = end.offset;
+        }
+        io::Result::Ok(())
+    };
+    for record in records {
+        if let Record::Prepared(writes) = record
+            && let Some(mut parts) = writes.parts()
+        {
+            parts.try_for_each(|part| write(&Record::PreparedPart(part)))?;
+        } else {
+            write(record)?;
+        }
+    }
     out.flush()
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A checkpoint has one record for each file, with every delete that the horizon has not passed. Those can come to two
 //! bytes for each of a hundred million rows. The decoder needs its input whole, so such a record is taken apart first:
-//! each delete is decoded alone, and then the rest. Any other record is bounded by the limit on a write set.
+//! each delete is decoded alone, and then the rest. Any other record is short, since a long write set goes in parts.
 //!
 //! Invariant: the bytes are those that [`codec::to_bytes`] writes and [`codec::from_bytes`] reads.
 
@@ -27,7 +27,7 @@ const DELETES_FIELD: u64 = 5;
 
 /// Gives `consume` the record's encoding piece by piece. Returns its length and its hash.
 pub(crate) fn encode(
-    record: &Record,
+    record: &impl Format,
     seed: u64,
     consume: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<(u32, u64)> {

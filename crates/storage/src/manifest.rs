@@ -108,6 +108,10 @@ impl Manifest {
         self.tables.get(&storage).map_or(&[], |table| &table.entries)
     }
 
+    pub fn last_change_of(&self, storage: StorageId) -> Option<CommitNumber> {
+        self.tables.get(&storage).map(|table| table.last_change)
+    }
+
     pub fn entry(&self, storage: StorageId, file: FileId) -> Option<&Entry> {
         let table = self.tables.get(&storage)?;
         Some(&table.entries[table.position(file)?])

@@ -19,7 +19,7 @@ use protocol::Watermark;
 use crate::log::{End, Reader, Record, Tail};
 use crate::manifest::Manifest;
 use crate::settling::Unsettled;
-use crate::{Identity, Store, WriteSet};
+use crate::{Assembly, Identity, Store, WriteSet};
 
 /// So much of a log is read, at most, before what it describes is settled.
 const SETTLE_EVERY_BYTES: u64 = 2 << 20;
@@ -52,6 +52,8 @@ pub(crate) enum Found {
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
     pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
+        // Its zones and bitmaps are paged out, and then it is written again as this copy's own log.
+        for_store.check_room_to_adopt(path.metadata().map_or(0, |log| log.len()))?;
         let note_read = |bytes| for_store.note_manifest_read(bytes);
         Ok(match Self::read(path, for_store.identity(), for_store.pages(), &note_read)? {
             Found::Nothing => None,
@@ -82,6 +84,7 @@ impl Recovered {
         let mut checkpoint_bytes = None;
         let mut last_horizon = CommitNumber(0);
         let mut settled_at = 0;
+        let mut assembly = Assembly::default();
         while let Some(record) = reader.next_record(pages).map_err(failed)? {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
@@ -95,6 +98,20 @@ impl Recovered {
                     // It may never commit, and so never be settled.
                     writes.place(pages);
                     recovered.prepared.insert(writes.txn, writes);
+                }
+                Record::PreparedPart(part) => {
+                    // A crash may have left the first parts of another write set before it.
+                    if part.start == 0 {
+                        assembly = Assembly::default();
+                    }
+                    part.writes.place(pages);
+                    let is_last = part.is_last;
+                    assembly.add(part);
+                    if is_last {
+                        let writes = std::mem::take(&mut assembly).whole();
+                        let writes = writes.ok_or_else(|| unreadable(path, "it lacks a part of a write set"))?;
+                        recovered.prepared.insert(writes.txn, Arc::new(writes));
+                    }
                 }
                 Record::Committed { commit, txn, horizon } => {
                     last_horizon = horizon;
@@ -162,6 +179,7 @@ pub fn watermark_in(folder: &Path, identity: Identity) -> Result<Option<Watermar
             Record::Header { version, identity: found } => check_header(&path, version, found, identity)?,
             Record::CheckpointEnd { applied: commit, last_txn, .. } => (applied, newest) = (commit, last_txn),
             Record::Prepared(writes) => newest = newest.max(Some(writes.txn)),
+            Record::PreparedPart(part) if part.is_last => newest = newest.max(Some(part.writes.txn)),
             Record::Committed { commit, .. } => applied = commit,
             _ => {}
         }

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use memory::PageFile;
-use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
+use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId, codec};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark, WriteSetDigest};
@@ -48,6 +48,7 @@ const LONG_LOG_BYTES: u64 = 32 << 20;
 /// Nothing logs a rollback, so a replay holds every write set that was rolled back since the checkpoint. The log is
 /// rewritten once those would take this much memory.
 const MOST_ROLLED_BACK_BYTES: usize = 8 << 20;
+const FEW_FILES: usize = 64;
 
 pub struct Store {
     identity: Identity,
@@ -86,6 +87,7 @@ struct State {
     inline_bytes: usize,
     /// What the write sets that were rolled back since the last checkpoint would take in a replay.
     rolled_back_bytes: usize,
+    unapplied_bytes: usize,
     footprint: Footprint,
     footprint_limit_bytes: usize,
     last_census: Option<LastCensus>,
@@ -141,6 +143,7 @@ impl Store {
             sweep: 0,
             inline_bytes: 0,
             rolled_back_bytes: 0,
+            unapplied_bytes: 0,
             last_census: None,
             last_rewrite_job: 0,
             log_repair_job: 0,
@@ -181,6 +184,10 @@ impl Store {
 
     pub(crate) fn check_room_to_log(&self, bytes: u64) -> Result<()> {
         Ok(crate::disk::check_room_to_log(&self.log_path, bytes)?)
+    }
+
+    pub(crate) fn check_room_to_adopt(&self, log_bytes: u64) -> Result<()> {
+        Ok(crate::disk::check_room_to_adopt(&self.log_path, log_bytes)?)
     }
 
     pub(crate) fn pages(&self) -> &Arc<PageFile> {
@@ -254,8 +261,8 @@ impl Store {
     }
 
     /// Gathers a transaction's work and queues it for the log. The caller has applied every commit that could conflict
-    /// with it, and the transaction's table locks keep others away until it ends. It may read the disk, if the
-    /// transaction [changes rows](Store::changes_rows).
+    /// with it, and the transaction's table locks keep others away until it ends. It may
+    /// [use the disk](Store::is_slow_to_prepare).
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
         let mut state = self.state.lock();
@@ -287,19 +294,42 @@ impl Store {
         Ok(writes)
     }
 
-    /// Whether a transaction's unprepared work deletes or moves any row.
-    pub fn changes_rows(&self, txn: TxnId) -> bool {
-        self.state.lock().work.get(&txn).is_some_and(Transaction::changes_rows)
+    /// Whether preparing a transaction may use the disk: it deletes or moves rows, or has many files to measure.
+    pub fn is_slow_to_prepare(&self, txn: TxnId) -> bool {
+        let is_slow = |work: &Transaction| work.changes_rows() || work.files().nth(FEW_FILES).is_some();
+        self.state.lock().work.get(&txn).is_some_and(is_slow)
     }
 
-    /// Lets the zones and bitmaps of a primary's write set leave memory. May write to the disk.
-    pub fn place_prepared(&self, writes: &WriteSet) {
+    /// Lets the zones and bitmaps of a primary's write set, or of a part of one, leave memory. May write to the disk.
+    /// Fails if the disk has no room for them and for the log's record.
+    pub fn place_prepared(&self, writes: &WriteSet) -> Result<()> {
+        // A call that is repeated needs no more room.
+        if !self.state.lock().logged.prepared.contains_key(&writes.txn) {
+            self.check_room_to_log(codec::encoded_size(writes) as u64)?;
+        }
         writes.place(&self.pages);
+        Ok(())
     }
 
     /// The same for a primary's changes.
-    pub fn place_work(&self, update: &WorkUpdate) {
+    pub fn place_work(&self, update: &WorkUpdate) -> Result<()> {
+        self.check_room_to_log(codec::encoded_size(update) as u64)?;
         update.changes.iter().for_each(|(_, change)| change.place(&self.pages));
+        Ok(())
+    }
+
+    /// About how much memory the prepared transactions and the unprepared work took at the last [`Store::tidy`].
+    pub fn unapplied_bytes(&self) -> usize {
+        self.state.lock().unapplied_bytes
+    }
+
+    pub fn has_prepared(&self) -> bool {
+        !self.state.lock().logged.prepared.is_empty()
+    }
+
+    /// Unlike a write set, unprepared work is of no use once its transaction has ended, however far behind the copy is.
+    pub fn discard_ended_work(&self, open: &OpenTransactions) {
+        self.state.lock().work.retain(|txn, _| !open.has_ended(*txn));
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -453,7 +483,12 @@ impl Store {
 
     /// Grows while a long manifest is being read or written: a sign of life for a commit that waits behind it.
     pub fn manifest_bytes_handled(&self) -> u64 {
-        self.manifest_bytes_read.load(Ordering::Relaxed) + self.progress.borrow().stepped_bytes
+        self.manifest_bytes_read.load(Ordering::Relaxed) + self.bytes_flushed_in_steps()
+    }
+
+    /// Grows while a long checkpoint or write set is being written.
+    pub fn bytes_flushed_in_steps(&self) -> u64 {
+        self.progress.borrow().stepped_bytes
     }
 
     pub(crate) fn note_manifest_read(&self, bytes: u64) {
@@ -508,6 +543,8 @@ impl Store {
         self.pages.check()?;
         self.files.disk().examine(&self.log_path);
         self.remove_garbage();
+        self.files.close_idle();
+        columnar::forget_footers_of_removed_files();
         self.save_scrub_state();
         let unsettled = Unsettled::of(&self.state.lock().logged.manifest);
         unsettled
@@ -515,6 +552,7 @@ impl Store {
         let mut state = self.state.lock();
         state.inline_bytes = state.count_inline_bytes();
         state.footprint = state.count_footprint();
+        state.unapplied_bytes = state.count_unapplied_bytes();
         let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MOST_ROLLED_BACK_BYTES;
         if is_due && !self.is_rewriting(&state) {
             state.rewrite_log(self.identity, Work::RewriteIfRoom);
@@ -534,14 +572,16 @@ impl Store {
         present.into_iter().filter(is_garbage).for_each(|file| self.files.remove(file));
     }
 
-    /// The tables that compaction would improve.
+    /// The tables that compaction would improve, beginning with the one that changed last.
     pub fn untidy(&self) -> Vec<StorageId> {
         let manifest = &self.state.lock().logged.manifest;
         let is_untidy = |storage: &StorageId| {
             let live = manifest.entries_of(*storage).iter().filter(|entry| entry.removed.is_none());
             compaction::choose(&live.map(Weight::from).collect::<Vec<_>>(), false).is_some()
         };
-        manifest.storages().filter(is_untidy).collect()
+        let mut untidy: Vec<_> = manifest.storages().filter(is_untidy).collect();
+        untidy.sort_by_key(|storage| std::cmp::Reverse(manifest.last_change_of(*storage)));
+        untidy
     }
 }
 
@@ -710,6 +750,12 @@ impl State {
         let mut footprint = Footprint::of(&self.logged.manifest);
         self.work.values().for_each(|work| work.add_to(&mut footprint));
         footprint
+    }
+
+    fn count_unapplied_bytes(&self) -> usize {
+        let mut work = Footprint::default();
+        self.work.values().for_each(|transaction| transaction.add_to(&mut work));
+        work.bytes() + self.logged.prepared.values().map(|writes| writes.resident_bytes()).sum::<usize>()
     }
 
     fn count_inline_bytes(&self) -> usize {

@@ -10,14 +10,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use columnar::{FileSummary, RowSet};
 use memory::PageFile;
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conflicts::Move;
 use crate::footprint::Footprint;
+use crate::long_records;
 
+/// The most that one message or one appended record holds of a transaction.
 pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -173,20 +175,20 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    /// Fails if the write set is too large to send as one message and hold in memory. The limit allows a few hundred
-    /// million scattered deletes. Returns its size.
+    /// Returns its size. Fails if it is too large to send as one message, and cannot yet go [in parts](WriteSet::parts).
     pub(crate) fn check_size(&self) -> Result<u64> {
         let bytes = codec::checked_size(self)?;
-        if bytes <= LARGEST_WRITE_SET_BYTES {
+        if bytes <= LARGEST_WRITE_SET_BYTES || version::allows(FormatVersion::V3) {
             return Ok(bytes as u64);
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")
-            .hint("Split it, or build a new table with CREATE TABLE AS."))
+            .hint("Split it, or raise the cluster version."))
     }
 
     pub fn digest(&self) -> Result<WriteSetDigest> {
-        let bytes = codec::to_bytes(&WriteSet { label: None, ..self.clone() });
-        Ok(WriteSetDigest(xxh3_64(&bytes.map_err(|error| error.into_sql_error("cannot encode a write set"))?)))
+        let (_, hash) = long_records::encode(&WriteSet { label: None, ..self.clone() }, 0, |_| Ok(()))
+            .map_err(|error| SqlError::internal(format!("cannot encode a write set: {error}")))?;
+        Ok(WriteSetDigest(hash))
     }
 
     /// Lets its zones and bitmaps leave memory. May write to the disk.

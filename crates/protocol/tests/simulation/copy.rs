@@ -156,7 +156,7 @@ impl Process {
                 context.send(self.node(), envelope.from, Message::Report(call, report));
             }
             Message::Manifest(other) if other.applied() > self.store.applied() => {
-                if !self.replica.needs_manifest(other.applied()) {
+                if self.replica.wants_manifest_at(other.applied(), !self.store.image.prepared.is_empty()) {
                     self.store.image.chain = other.chain;
                     self.has_gaps = true;
                 }
@@ -287,7 +287,7 @@ impl Process {
             Message::Run(stamp) => self.run(context, disk, request.from, stamp),
             Message::Prepare(call) => self.prepare(context, disk, request.from, call),
             Message::Mirror(txn, epoch, writes) => {
-                let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
+                let readiness = self.replica.may_mirror(*txn, *epoch);
                 if readiness != Readiness::Ready {
                     return readiness;
                 }
@@ -303,7 +303,7 @@ impl Process {
                 self.accept(context, disk, request.from, (*txn, *epoch), writes)
             }
             Message::MirrorWork(txn, epoch, after, changes) => {
-                let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
+                let readiness = self.replica.may_mirror(*txn, *epoch);
                 if readiness != Readiness::Ready {
                     return readiness;
                 }

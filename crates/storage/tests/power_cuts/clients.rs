@@ -254,7 +254,7 @@ impl World {
     /// The mirror's side. Returns the last change that it has.
     pub fn mirror_work(&self, host: usize, epoch: Epoch, update: &WorkUpdate) -> Option<u64> {
         let mirror = self.hosts[host].process.as_ref()?;
-        let is_ready = mirror.replica.may_mirror(update.txn, epoch, mirror.store.applied()) == Readiness::Ready
+        let is_ready = mirror.replica.may_mirror(update.txn, epoch) == Readiness::Ready
             && update.files().all(|file| mirror.fetch(file, self.peers_of(host)));
         is_ready.then(|| mirror.store.follow_work(update).unwrap())
     }
@@ -289,7 +289,7 @@ impl World {
     /// The mirror's side of a prepare. Returns whether it has flushed the write set.
     pub fn mirror(&mut self, host: usize, epoch: Epoch, writes: &Arc<WriteSet>) -> bool {
         let Some(mirror) = &self.hosts[host].process else { return false };
-        mirror.replica.may_mirror(writes.txn, epoch, mirror.store.applied()) == Readiness::Ready
+        mirror.replica.may_mirror(writes.txn, epoch) == Readiness::Ready
             && writes.files().all(|file| mirror.fetch(file, self.peers_of(host)))
             && mirror.store.accept(writes.clone()).is_ok()
             && self.promise(host, writes)

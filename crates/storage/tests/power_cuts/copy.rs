@@ -99,7 +99,8 @@ impl Process {
     /// Reads a peer's log as it is, with whatever has yet to be flushed. Returns whether that had a manifest to take.
     pub fn take_manifest(&self, from: &SimulatedDisk) -> bool {
         let manifest = Recovered::from_log(&from.folder().join("log"), &self.store).unwrap();
-        let recent = manifest.filter(|manifest| !self.replica.needs_manifest(manifest.applied()));
+        let recent =
+            manifest.filter(|manifest| self.replica.wants_manifest_at(manifest.applied(), self.store.has_prepared()));
         recent.map(|manifest| self.store.adopt(manifest)).is_some()
     }
 

@@ -4,6 +4,7 @@ mod damage;
 mod folder;
 mod measurements;
 mod paging;
+mod parts;
 mod recovery;
 mod rewrites;
 mod snapshots;
