@@ -246,7 +246,10 @@ impl Network {
             dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
                 let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
                 let Connection { link, pending } = connection;
-                if !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link)) {
+                // A starved caller may not have run since its dial ended.
+                let is_awaited = dial.strong_count() > Some(1);
+                if is_awaited || !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link))
+                {
                     *last_used = now;
                 }
                 let idle_for = now.saturating_duration_since(*last_used);

@@ -109,9 +109,12 @@ impl Broker {
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
     /// With `stingy`, for tests, every [`Reservation::try_resize`] is refused, so that whatever can spill does.
     pub fn account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
-        guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
-        guard::RUNNING_QUERIES.fetch_add(1, Relaxed);
         self.open(Holding { minimum, ..Holding::default() }, stingy)
+    }
+
+    /// The same for a query's second chance. It has no third, so it spills sooner than be cancelled for what it borrowed.
+    pub fn frugal_account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
+        self.open(Holding { minimum, is_frugal: true, ..Holding::default() }, stingy)
     }
 
     /// Opens an account for what a client's session holds outside the executor: messages, trees, cursors and results.
@@ -125,6 +128,10 @@ impl Broker {
     }
 
     fn open(self: &Arc<Self>, holding: Holding, stingy: bool) -> Account {
+        if !holding.is_client {
+            guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
+            guard::RUNNING_QUERIES.fetch_add(1, Relaxed);
+        }
         let mut registry = self.registry.lock();
         let id = registry.next_id;
         registry.next_id += 1;
@@ -284,7 +291,11 @@ impl Account {
     /// About how much the query could hold now, in all. For sizing partitions and runs; not a promise.
     pub fn share(&self) -> usize {
         let (holding, ledger) = self.holder.position();
-        if self.holder.stingy { holding.minimum } else { ledger.share(holding).max(holding.minimum) }
+        if self.holder.stingy || holding.is_frugal {
+            holding.minimum
+        } else {
+            ledger.share(holding).max(holding.minimum)
+        }
     }
 
     /// Tells the ledger what the query really holds. If the process is near its cap although every query has been
@@ -472,6 +483,13 @@ mod tests {
         let first = take_all_it_can(&broker.account(MIB, false));
         let second = take_all_it_can(&broker.account(MIB, false));
         assert_eq!((first.size(), second.size()), (120 * MIB, 30 * MIB));
+    }
+
+    #[test]
+    fn a_second_chance_borrows_only_what_it_was_promised_but_may_require_more() {
+        let account = broker().frugal_account(80 * MIB, false);
+        assert_eq!(take_all_it_can(&account).size(), 80 * MIB);
+        assert!(account.require(150 * MIB).is_ok());
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub(crate) struct Holding {
     /// A client's session rather than a query. Nothing admitted it, and it can be neither spilled nor cancelled.
     pub is_client: bool,
     pub is_superuser: bool,
+    /// A query that borrows nothing beyond its minimum, and so is among the last to be cancelled.
+    pub is_frugal: bool,
     pub minimum: usize,
     /// Reserved bytes that could be spilled.
     pub borrowed: usize,
@@ -125,6 +127,7 @@ impl Ledger {
         }
         let fits = self.claimed <= self.pool;
         match purpose {
+            Purpose::Borrow if holding.is_frugal => false,
             Purpose::Borrow => {
                 holding.held() <= self.free().saturating_sub(holding.most_scratch).saturating_mul(APPETITE)
             }

@@ -80,7 +80,9 @@ impl Executor {
                 (Site::Coordinator, None, None, Some(results), client_data)
             }
         };
-        let memory = self.broker.account(minimum, tuning.force_spill);
+        // Only a second chance is held to one worker.
+        let open = if most_workers == 1 { Broker::frugal_account } else { Broker::account };
+        let memory = open(&self.broker, minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let sleep = Arc::new(Sleep::default());
         let interest = Interest::default();
