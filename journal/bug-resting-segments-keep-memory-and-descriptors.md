@@ -7,3 +7,4 @@
   A connection for rows is closed after 4 to 6 idle seconds, once a call on it has shown that the peer has read everything.
 - **Tests:** `memory/tests/rest.rs`, and `promise/a-mirror-that-has-answered-keeps-its-descriptors.py`. The footers have only the soak.
 - **Cost:** The first query after a pause of a few seconds faults its pages in again, and dials and opens what it needs.
+- **Result:** The same soak passed with its limits unchanged, on an unoptimised build and a very busy machine: 44 faults, and every resting copy had 54 to 79 MiB and 16 to 32 descriptors.

@@ -7,6 +7,12 @@ use executor::MemoryNeed;
 use crate::Demand;
 
 model::formats! {
-    struct Demand { 0 => memory: MemoryNeed, 1 => work: Duration, 2 => is_load: bool, 3 => blocks_others: bool, 4 => is_probe: bool,
-        #[advisory(V3)] 200 => is_memory_retry: bool, }
+    struct Demand {
+        0 => memory: MemoryNeed,
+        1 => work: Duration,
+        2 => is_load: bool,
+        3 => blocks_others: bool,
+        4 => is_probe: bool,
+        #[advisory(V3)] 5 => is_memory_retry: bool,
+    }
 }

@@ -71,7 +71,8 @@ impl AccountRegistry {
             let after = Holding { seen: line.allocations.bytes(), ..line.holding };
             self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
         }
-        let lines = self.lines.values().filter(|line| line.canceller.is_some());
+        let is_spared = |line: &Line| line.holding.is_spared() && !line.allocations.is_cancelled();
+        let lines = self.lines.values().filter(|line| line.canceller.is_some() && !is_spared(line));
         let mut lines: Vec<_> = lines.map(|line| (line.allocations.is_cancelled(), line)).collect();
         lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.cancellation_rank()));
         let mut freed = 0;
@@ -490,6 +491,18 @@ mod tests {
         let account = broker().frugal_account(80 * MIB, false);
         assert_eq!(take_all_it_can(&account).size(), 80 * MIB);
         assert!(account.require(150 * MIB).is_ok());
+    }
+
+    #[test]
+    fn a_second_chance_is_not_cancelled_for_holding_a_little_more_than_its_minimum() {
+        let broker = broker();
+        let accounts = [broker.frugal_account(10 * MIB, false), broker.account(MIB, false)];
+        let _held = [accounts[0].require(13 * MIB), accounts[1].require(2 * MIB)];
+        let mut registry = broker.registry.lock();
+        registry.lines.values_mut().for_each(|line| line.canceller = Some(Waker::noop().clone()));
+        registry.cancel(20 * MIB);
+        drop(registry);
+        assert_eq!(accounts.each_ref().map(|account| account.cancellation().is_some()), [false, true]);
     }
 
     #[test]

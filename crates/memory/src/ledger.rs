@@ -31,7 +31,7 @@ pub(crate) struct Holding {
     /// A client's session rather than a query. Nothing admitted it, and it can be neither spilled nor cancelled.
     pub is_client: bool,
     pub is_superuser: bool,
-    /// A query that borrows nothing beyond its minimum, and so is among the last to be cancelled.
+    /// A query that borrows nothing beyond its minimum, and so is not cancelled while it holds little more.
     pub is_frugal: bool,
     pub minimum: usize,
     /// Reserved bytes that could be spilled.
@@ -67,6 +67,10 @@ impl Holding {
     /// What it holds that it can neither spill nor was promised.
     fn blame(self) -> usize {
         (self.held() - self.borrowed).saturating_sub(self.minimum + BENEFIT_OF_THE_DOUBT)
+    }
+
+    pub fn is_spared(self) -> bool {
+        self.is_frugal && self.held() <= self.minimum + BENEFIT_OF_THE_DOUBT
     }
 
     /// The query with the lowest rank is cancelled first. Queries that hold unspillable memory well beyond their
