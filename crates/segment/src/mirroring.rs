@@ -193,7 +193,7 @@ async fn prepare_here(server: &Server, call: &Prepare) -> Result<Prepared> {
     let statements = call.statements.clone();
     let prepare = move || {
         let writes = store.prepare(txn, &statements)?;
-        let parts = writes.parts().into_iter().flatten().collect();
+        let parts = store.parts_of(&writes);
         let digest = wants_digest.then(|| writes.digest()).transpose()?;
         Ok(Prepared { writes, parts, digest })
     };

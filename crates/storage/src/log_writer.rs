@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::log::{End, Record};
 use crate::recovery::Extent;
-use crate::{Files, disk};
+use crate::{Files, Settings, disk};
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
@@ -70,11 +70,12 @@ impl LogWriter {
         from: Result<Extent, Vec<Record>>,
         applied: CommitNumber,
         files: Arc<Files>,
-        short_tail_bytes: u64,
+        settings: &Settings,
     ) -> Result<(LogWriter, LogTask)> {
+        let Settings { short_tail_bytes, part_bytes, .. } = *settings;
         let mut log = match from {
-            Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent)?,
-            Err(checkpoint) => OpenLog::create(path, &checkpoint, &files, &|_| {})?,
+            Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent, part_bytes)?,
+            Err(checkpoint) => OpenLog::create(path, &checkpoint, part_bytes, &files, &|_| {})?,
         };
         // The last process may have written records without flushing them, and they are about to be called durable.
         log.cut_to_end()?;
@@ -198,24 +199,31 @@ struct OpenLog {
     file: File,
     inode: u64,
     extent: Extent,
+    part_bytes: usize,
 }
 
 impl OpenLog {
-    fn new(path: &Path, file: File, extent: Extent) -> io::Result<OpenLog> {
-        Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent })
+    fn new(path: &Path, file: File, extent: Extent, part_bytes: usize) -> io::Result<OpenLog> {
+        Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent, part_bytes })
     }
 
-    fn create(path: &Path, records: &[Record], files: &Files, note_step: &dyn Fn(u64)) -> io::Result<OpenLog> {
+    fn create(
+        path: &Path,
+        records: &[Record],
+        part_bytes: usize,
+        files: &Files,
+        note_step: &dyn Fn(u64),
+    ) -> io::Result<OpenLog> {
         let draft = path.with_extension("new");
         let file = File::create(&draft)?;
         let mut end = End::default();
-        write_records(&file, &mut end, records, files, note_step)?;
+        write_records(&file, &mut end, records, part_bytes, files, note_step)?;
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
         // Otherwise a power cut could bring the old log back, without what is appended to the new.
         files.disk().flush_folder(path.parent().unwrap_or(path))?;
-        OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end })
+        OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end }, part_bytes)
     }
 
     /// A checkpoint is measured only where there is no room for one as long as the log. Writing it meets any other error.
@@ -239,7 +247,7 @@ impl OpenLog {
                 Work::PutOff => {}
                 Work::Rewrite(records) | Work::RewriteIfRoom(records) => {
                     self.check_name()?;
-                    let created = OpenLog::create(&self.path, records, files, note_step);
+                    let created = OpenLog::create(&self.path, records, self.part_bytes, files, note_step);
                     // A draft that did not fit would keep every byte that the disk had left.
                     *self = created.inspect_err(|_| drop(fs::remove_file(self.path.with_extension("new"))))?;
                     appended.clear();
@@ -248,7 +256,7 @@ impl OpenLog {
         }
         let mut end = self.extent.end;
         // This is the flush that makes a prepared transaction survive a power cut.
-        match write_records(&self.file, &mut end, appended, files, note_step)
+        match write_records(&self.file, &mut end, appended, self.part_bytes, files, note_step)
             .and_then(|()| files.disk().flush(&self.file))
         {
             Ok(()) => self.extent.end = end,
@@ -276,6 +284,7 @@ fn write_records<'a>(
     file: &File,
     end: &mut End,
     records: impl IntoIterator<Item = &'a Record>,
+    part_bytes: usize,
     files: &Files,
     note_step: &dyn Fn(u64),
 ) -> io::Result<()> {
@@ -293,7 +302,7 @@ fn write_records<'a>(
     };
     for record in records {
         if let Record::Prepared(writes) = record
-            && let Some(mut parts) = writes.parts()
+            && let Some(mut parts) = writes.parts(part_bytes)
         {
             parts.try_for_each(|part| write(&Record::PreparedPart(part)))?;
         } else {

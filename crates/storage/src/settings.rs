@@ -33,10 +33,17 @@ pub struct Settings {
     pub inline_budget_bytes: usize,
     /// The log is rewritten when its tail outgrows both this and the checkpoint, which bounds its size and its replay.
     pub short_tail_bytes: u64,
+    /// A part of a long write set ends with the item that takes it past this.
+    pub part_bytes: usize,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { medium: Arc::new(FileSystem), inline_budget_bytes: 8 << 20, short_tail_bytes: 4 << 20 }
+        Settings {
+            medium: Arc::new(FileSystem),
+            inline_budget_bytes: 8 << 20,
+            short_tail_bytes: 4 << 20,
+            part_bytes: 512 << 10,
+        }
     }
 }

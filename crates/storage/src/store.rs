@@ -36,8 +36,8 @@ use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
 use crate::{
-    Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, conflicts,
-    permutation, quarantine,
+    Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, WriteSetPart,
+    conflicts, permutation, quarantine,
 };
 
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
@@ -61,6 +61,7 @@ pub struct Store {
     /// How much of other copies' logs has been read, ever.
     manifest_bytes_read: AtomicU64,
     inline_budget_bytes: usize,
+    part_bytes: usize,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
     saved_scrub: Mutex<ScrubState>,
@@ -112,7 +113,7 @@ impl Store {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
         let found = Recovered::read(&log_path, identity, &pages, &|_| {})?;
-        let files = Files::open(folder, Disk::new(settings.medium), other_copy)?;
+        let files = Files::open(folder, Disk::new(settings.medium.clone()), other_copy)?;
         let (logged, extent) = match found {
             Found::Sound(logged, extent) => (logged, Some(extent)),
             Found::Nothing if files.present().is_empty() => (Recovered::default(), None),
@@ -130,7 +131,7 @@ impl Store {
         let from = extent.ok_or_else(|| logged.checkpoint(identity));
         let scrub = ScrubState::read(folder).unwrap_or_default();
         scrub.damaged.iter().for_each(|file| files.note(*file, Condition::Damaged));
-        let (log, task) = LogWriter::open(&log_path, from, logged.applied(), files.clone(), settings.short_tail_bytes)?;
+        let (log, task) = LogWriter::open(&log_path, from, logged.applied(), files.clone(), &settings)?;
         let open = OpenTransactions::default();
         let state = State {
             footprint: Footprint::of(&logged.manifest),
@@ -160,6 +161,7 @@ impl Store {
             file_numbers: AtomicU32::new(0),
             manifest_bytes_read: AtomicU64::new(0),
             inline_budget_bytes: settings.inline_budget_bytes,
+            part_bytes: settings.part_bytes,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
             has_quarantine: AtomicBool::new(quarantine::is_in_use(folder)?),
@@ -298,6 +300,11 @@ impl Store {
     pub fn is_slow_to_prepare(&self, txn: TxnId) -> bool {
         let is_slow = |work: &Transaction| work.changes_rows() || work.files().nth(FEW_FILES).is_some();
         self.state.lock().work.get(&txn).is_some_and(is_slow)
+    }
+
+    /// The parts in which to send a write set, or none if it goes whole. May read the disk.
+    pub fn parts_of(&self, writes: &WriteSet) -> Vec<WriteSetPart> {
+        writes.parts(self.part_bytes).into_iter().flatten().collect()
     }
 
     /// Lets the zones and bitmaps of a primary's write set, or of a part of one, leave memory. May write to the disk.

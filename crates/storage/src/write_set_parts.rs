@@ -14,10 +14,8 @@ use model::{StorageId, codec};
 use crate::WriteSet;
 use crate::write_set::TableWrites;
 
-/// A write set up to this long stays whole.
-const WHOLE_BYTES: usize = 4 << 20;
-/// A part ends with the item that takes it past this.
-const PART_BYTES: usize = 512 << 10;
+/// A write set up to the length of this many parts stays whole.
+const PARTS_KEPT_WHOLE: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct WriteSetPart {
@@ -30,11 +28,11 @@ pub struct WriteSetPart {
 
 impl WriteSet {
     /// Its parts, or `None` if it goes whole. May read the disk.
-    pub fn parts(&self) -> Option<impl Iterator<Item = WriteSetPart>> {
+    pub(crate) fn parts(&self, part_bytes: usize) -> Option<impl Iterator<Item = WriteSetPart>> {
         let mut bytes = 0;
         let mut is_long = |(_, item): (StorageId, TableWrites)| {
             bytes += codec::encoded_size(&item);
-            bytes > WHOLE_BYTES
+            bytes > PARTS_KEPT_WHOLE * part_bytes
         };
         if !version::allows(FormatVersion::V3) || !self.items().any(&mut is_long) {
             return None;
@@ -46,7 +44,7 @@ impl WriteSet {
             let start = end;
             let mut writes = self.without_tables();
             let mut bytes = 0;
-            while let Some((storage, item)) = items.next_if(|_| bytes < PART_BYTES) {
+            while let Some((storage, item)) = items.next_if(|_| bytes < part_bytes) {
                 bytes += codec::encoded_size(&item);
                 writes.tables.entry(storage).or_default().append(&item);
                 end += 1;

@@ -291,7 +291,7 @@ impl World {
         let Some(mirror) = &self.hosts[host].process else { return false };
         mirror.replica.may_mirror(writes.txn, epoch) == Readiness::Ready
             && writes.files().all(|file| mirror.fetch(file, self.peers_of(host)))
-            && mirror.store.accept(writes.clone()).is_ok()
+            && mirror.store.accept(mirror.reassemble(writes).unwrap_or_else(|| writes.clone())).is_ok()
             && self.promise(host, writes)
     }
 
@@ -357,6 +357,16 @@ impl World {
         self.history.push(&rows - &effects.deleted);
         self.commits.insert(id, (commit, writes.digest().unwrap()));
         self.count("commits");
+        if let Some(host) = self.host_of(self.state.membership(SEGMENT).mirror) {
+            let mirror = self.process(host);
+            let is_in_parts = mirror.reassemble(&writes).is_some();
+            if mirror.replica.needs_manifest(mirror.store.applied()) {
+                self.count("commits ahead of a manifest");
+            }
+            if is_in_parts {
+                self.count("commits in parts");
+            }
+        }
         if first_tenure < Some(self.state.membership(SEGMENT).tenure) {
             self.count("takeovers");
         }

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use ledgerline_storage::{Condition, FileRecord, Identity, LogTask, Recovered, Settings, Store, WriteSet};
+use ledgerline_storage::{Assembly, Condition, FileRecord, Identity, LogTask, Recovered, Settings, Store, WriteSet};
 use model::{ClusterId, CommitNumber, Result, SegmentId, SegmentStamp, SqlError, TxnId};
 use protocol::{CommitStore, Declined, Heartbeat, Member, Readiness, Replica};
 
@@ -54,6 +54,9 @@ impl Process {
         }
         self.replica.follow(heartbeat, &mut &*self.store)?;
         self.store.set_tenure(self.replica.tenure());
+        if self.replica.needs_manifest(self.store.applied()) {
+            self.store.discard_ended_work(&heartbeat.open);
+        }
         self.store.reclaim(heartbeat.horizon, None);
         Ok(Report {
             by: self.replica.me(),
@@ -79,6 +82,13 @@ impl Process {
 
     pub fn has_flushed(&self) -> bool {
         matches!(self.store.flushed().now_or_never(), Some(Ok(())))
+    }
+
+    /// A write set as a mirror puts it together, if it is one that goes in parts.
+    pub fn reassemble(&self, writes: &WriteSet) -> Option<Arc<WriteSet>> {
+        let mut assembly = Assembly::default();
+        self.store.parts_of(writes).into_iter().for_each(|part| assembly.add(part));
+        assembly.whole().map(Arc::new)
     }
 
     /// Returns whether it has the file now.

@@ -39,16 +39,42 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Tally {
     World::new(seed, bug).run()
 }
 
-#[test]
-fn the_promises_hold_on_disks_that_lose_and_tear_writes() {
+/// Runs the seeds, and checks that each of `wanted` has happened, besides the usual.
+fn assert_promises_hold(usual_seeds: u64, simulate: impl Fn(u64) -> Tally + Sync, wanted: &[&str]) {
     let mut total = Tally::new();
     let add = |tally: Tally| tally.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
-    let seeds = run_seeds(300, |seed| simulate(seed, None), add);
+    let seeds = run_seeds(usual_seeds, simulate, add);
     println!("{seeds} seeds: {total:#?}");
     assert!(total["commits"] > 5 * seeds && total["reads"] > 10 * seeds, "too little happened to prove much");
-    for what in ["conflicts", "takeovers", "patches", "compactions", "manifests", "torn files", "damaged logs"] {
+    let usual = ["conflicts", "takeovers", "patches", "compactions", "manifests", "torn files", "damaged logs"];
+    for what in usual.iter().chain(wanted) {
         assert!(total[what] > seeds / 20, "there were too few {what}");
     }
+}
+
+#[test]
+fn the_promises_hold_on_disks_that_lose_and_tear_writes() {
+    assert_promises_hold(300, |seed| simulate(seed, None), &[]);
+}
+
+#[test]
+fn the_promises_hold_when_mirrors_long_lack_a_manifest() {
+    let simulate = |seed| {
+        let mut world = World::new(seed, None);
+        world.has_slow_manifests = true;
+        world.run()
+    };
+    assert_promises_hold(300, simulate, &["commits ahead of a manifest", "manifests from before the base"]);
+}
+
+#[test]
+fn the_promises_hold_when_write_sets_go_in_parts() {
+    let simulate = |seed| {
+        let mut world = World::new(seed, None);
+        world.part_bytes = 1 << (seed % 5);
+        world.run()
+    };
+    assert_promises_hold(100, simulate, &["commits in parts"]);
 }
 
 #[test]

@@ -66,6 +66,9 @@ pub struct World {
     pub next_row: Row,
     pub inline_budget_bytes: usize,
     short_tail_bytes: u64,
+    pub part_bytes: usize,
+    /// Whether most of a member's attempts to fetch a manifest come to nothing, until the faults end.
+    pub has_slow_manifests: bool,
     chance_of_fault: f64,
     tally: Tally,
 }
@@ -80,6 +83,8 @@ impl World {
         let mut world = World {
             inline_budget_bytes: *[0, 0, 50, 50, 200, 1 << 20].choose(&mut random).unwrap(),
             short_tail_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
+            part_bytes: Settings::default().part_bytes,
+            has_slow_manifests: false,
             chance_of_fault: *[0.01, 0.02, 0.04].choose(&mut random).unwrap(),
             random,
             bug,
@@ -211,8 +216,8 @@ impl World {
         let place = *self.state.membership(SEGMENT).copies.iter().find(|it| it.host.0 == host as u16).unwrap();
         let me = Member { place, incarnation: Incarnation(self.random.random()) };
         let disk = self.hosts[host].disk.clone();
-        let World { inline_budget_bytes, short_tail_bytes, .. } = *self;
-        let settings = Settings { medium: disk.clone(), inline_budget_bytes, short_tail_bytes };
+        let World { inline_budget_bytes, short_tail_bytes, part_bytes, .. } = *self;
+        let settings = Settings { medium: disk.clone(), inline_budget_bytes, short_tail_bytes, part_bytes };
         let process = match Process::start(me, &disk, settings) {
             Err(error) if error.state == model::SqlState::DISK_FULL => return,
             started => started.unwrap(),
@@ -291,8 +296,13 @@ impl World {
         // A copy that is not a member follows no commits, so its manifest may name files that are gone everywhere.
         if process.replica.needs_manifest(process.store.applied()) || failures > 0 && !process.replica.is_member() {
             let peer = &self.hosts[(host + self.random.random_range(1..HOSTS)) % HOSTS];
-            if peer.process.is_some() && process.take_manifest(&peer.disk) {
-                self.count("manifests");
+            if self.has_slow_manifests && process.replica.is_member() && self.random.random_bool(0.95) {
+                return;
+            }
+            let before = process.store.applied();
+            if peer.process.is_some() && process.take_manifest(&peer.disk) && process.store.applied() > before {
+                let is_old = process.replica.needs_manifest(process.store.applied());
+                self.count(if is_old { "manifests from before the base" } else { "manifests" });
             }
         }
     }
@@ -353,6 +363,7 @@ impl World {
 
     /// No disk that was needed has been destroyed, so two members must come to hold every commit, and nothing else.
     fn recover(&mut self) {
+        self.has_slow_manifests = false;
         self.transactions.clear();
         self.hosts.iter().for_each(|host| host.disk.plan(None));
         let mut calm_rounds = 0;

@@ -24,7 +24,7 @@ fn the_parts_make_up_the_write_set_only_when_all_are_there() {
     let folder = Folder::new();
     folder.autocommit(|it| insert(it, &[1, 2, 3]));
     let writes = prepare_long(&folder);
-    let mut parts: Vec<_> = writes.parts().unwrap().collect();
+    let mut parts = folder.store.parts_of(&writes);
     let late = parts.remove(3);
     let mut assembly = Assembly::default();
     parts.iter().rev().chain(&parts).for_each(|part| assembly.add(part.clone()));
