@@ -96,6 +96,8 @@ pub(crate) struct Manifest {
     /// The transaction that committed as `applied`.
     pub last_txn: Option<TxnId>,
     pub horizon: CommitNumber,
+    /// No entry is left that a commit up to this removed. A copy that is behind applies commits below its horizon.
+    forgotten_through: CommitNumber,
     tables: BTreeMap<StorageId, Table>,
 }
 
@@ -171,11 +173,12 @@ impl Manifest {
         for storage in dropped {
             self.tables.remove(storage);
         }
-        if horizon <= self.horizon {
-            return;
+        self.horizon = self.horizon.max(horizon);
+        let through = self.horizon.min(self.applied);
+        if through > self.forgotten_through {
+            self.forgotten_through = through;
+            self.tables.values_mut().for_each(|table| table.forget_removed(through));
         }
-        self.horizon = horizon;
-        self.tables.values_mut().for_each(|table| table.forget_removed(horizon));
     }
 }
 

@@ -133,6 +133,26 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     assert_eq!(old.store.applied(), CommitNumber(4), "a manifest never goes back");
 }
 
+#[test]
+fn a_copy_that_applies_a_commit_below_its_horizon_does_not_wait_for_the_files_that_it_removed() {
+    let current = Folder::new();
+    current.autocommit(|it| insert(it, &many_rows(1)));
+    let current = current.restart_after(|_| {});
+    let tail = Folder::new();
+    let manifest = Recovered::from_log(&current.dir.path().join("log"), &tail.store).unwrap().unwrap();
+
+    let mut txn = current.begin();
+    current.run(&mut txn, |it| delete(it, |_| true)).unwrap();
+    let id = txn.own.txn;
+    tail.store.accept(current.store.prepare(id, &txn.own.earlier).unwrap()).unwrap();
+    let commit = current.commit(txn).unwrap();
+    tail.store.reclaim(commit, None);
+    tail.store.adopt(manifest);
+    assert!(protocol::CommitStore::commit(&mut &*tail.store, commit, id));
+    tail.store.reclaim(commit, None);
+    assert_eq!(tail.store.census(), Census::default());
+}
+
 #[tokio::test]
 async fn nothing_is_acknowledged_into_a_folder_that_has_been_removed() {
     let folder = Folder::new();
