@@ -1,6 +1,7 @@
 //! Restarts, damage, and catching up from another copy.
 
 use std::fs;
+use std::sync::Arc;
 
 use ledgerline_storage::{Census, Condition, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
@@ -151,6 +152,24 @@ fn a_copy_that_applies_a_commit_below_its_horizon_does_not_wait_for_the_files_th
     assert!(protocol::CommitStore::commit(&mut &*tail.store, commit, id));
     tail.store.reclaim(commit, None);
     assert_eq!(tail.store.census(), Census::default());
+}
+
+#[test]
+fn a_fetched_manifest_takes_no_memory_for_the_files_and_deletes_that_the_copy_has() {
+    let current = Folder::new();
+    current.autocommit(|it| insert(it, &[1, 2, 3]));
+    let common = current.autocommit(|it| delete(it, |row| row == 1));
+    let current = current.restart_after(|_| {});
+    let old = Folder::new().restart_after(|dir| _ = fs::copy(current.dir.path().join("log"), dir.join("log")).unwrap());
+    current.autocommit(|it| delete(it, |row| row == 2));
+    let current = current.restart_after(|_| {});
+
+    let before = old.files_at(common).unwrap();
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
+    let after = old.files_at(common).unwrap();
+    assert!(Arc::ptr_eq(&before[0].summary, &after[0].summary));
+    assert!(Arc::ptr_eq(&before[0].deleted.recent[0], &after[0].deleted.recent[0]));
+    assert_eq!(old.rows(), [3]);
 }
 
 #[tokio::test]
