@@ -175,7 +175,7 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    /// Returns its size. Fails if it is too large to send as one message, and cannot yet go [in parts](WriteSet::parts).
+    /// Returns its size. Fails if it is too large to send as one message, and cannot yet go in parts.
     pub(crate) fn check_size(&self) -> Result<u64> {
         let bytes = codec::checked_size(self)?;
         if bytes <= LARGEST_WRITE_SET_BYTES || version::allows(FormatVersion::V3) {
