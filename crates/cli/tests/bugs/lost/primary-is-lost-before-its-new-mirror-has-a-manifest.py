@@ -40,16 +40,19 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     subprocess.run("tc qdisc add dev lo root tbf rate 3mbit burst 32kb latency 100ms".split(), check=True)
     manifests_taken = cluster.logs().count("took a manifest")
     cluster.signal([old_mirror], signal.SIGSTOP)
+    deadline = time.monotonic() + 180
     for n in range(COMMITS):
-        if (answer := rig.attempt(db, f"UPDATE t SET n = n + 100 WHERE n = {n + 1}")) != "UPDATE 1":
-            rig.undecided(f"a write gave {answer}")
+        # So full a link can cost the leader its term. A write that is repeated finds no row if it had committed.
+        while (answer := ask(f"UPDATE t SET n = n + 100 WHERE n = {n + 1}")) not in ("UPDATE 1", "UPDATE 0"):
+            if time.monotonic() > deadline:
+                rig.undecided(f"a write gave {answer}")
+            time.sleep(0.2)
     cluster.signal(doomed)
     subprocess.run("tc qdisc del dev lo root".split(), check=True)
-    if cluster.logs().count("took a manifest") > manifests_taken:
-        rig.undecided("the commits waited for the manifest")
+    remark = ", but the manifest had come first" if cluster.logs().count("took a manifest") > manifests_taken else ""
     time.sleep(6)
     cluster.signal([old_mirror], signal.SIGCONT)
     deadline = time.monotonic() + 60
     while isinstance(rows := ask("SELECT sum(n), count(*), (SELECT count(*) FROM wide) FROM t"), str) and time.monotonic() < deadline:
         time.sleep(1)
-    rig.verdict(rows != [(55 + 100 * COMMITS, 10, TABLES)], f"the two mirrors together gave {rows}")
+    rig.verdict(rows != [(55 + 100 * COMMITS, 10, TABLES)], f"the two mirrors together gave {rows}{remark}")
