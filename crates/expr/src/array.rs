@@ -296,7 +296,7 @@ pub(crate) fn element_key(element: &[u8], ty: Type) -> Cow<'_, [u8]> {
         // Adding zero turns -0 into 0.
         Cell::Float(value) => push_value(&Value::Float(value + 0.0), Layout::F64, &mut key),
         Cell::Numeric(value) => {
-            let (low, high) = value.comparable().to_parts();
+            let (low, high) = value.at_full_scale().to_parts();
             push_value(&Value::Int(high), Layout::I128, &mut key);
             key.extend(low.to_be_bytes());
         }

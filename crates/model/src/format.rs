@@ -12,7 +12,7 @@ use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
 use crate::snapshot::{OwnWrites, SegmentStamp, Since};
 use crate::types::{Registry, RowShape, Type};
-use crate::value::{Interval, Numeric, Value};
+use crate::value::{Interval, Numeric, Remainder, Value};
 use crate::version::{FormatVersion, VersionRange};
 use crate::{
     ByteSize, CommitNumber, Element, Epoch, LockMode, Lockable, ObjectId, SegmentId, StatementNumber, Term, TxnId,
@@ -130,7 +130,7 @@ crate::formats! {
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
 
-    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool }
+    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool, #[advisory(V3)] 170 => remainder: Remainder }
     struct Interval { 0 => months: i32, 1 => days: i32, 2 => micros: i64 }
 
     enum Value {
@@ -146,6 +146,29 @@ crate::formats! {
 
     newtype FormatVersion(u16)
     struct VersionRange { 0 => oldest: FormatVersion, 1 => newest: FormatVersion }
+}
+
+impl Format for Remainder {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        (self.units, self.places).encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        Format::decode(decoder, budget).map(|(units, places)| Remainder { units, places })
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        let (units, places) = Format::sample(sampler);
+        Remainder { units, places }
+    }
+
+    fn unset() -> Option<Self> {
+        Some(Remainder::NONE)
+    }
+
+    fn is_unset(&self) -> bool {
+        *self == Remainder::NONE
+    }
 }
 
 /// Rules go by the names that `ledgerline.disabled_rules` takes, since their positions differ between builds.

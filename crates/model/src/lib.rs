@@ -38,4 +38,4 @@ pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
-pub use value::{Interval, Numeric, Value};
+pub use value::{Interval, Numeric, Remainder, Value};

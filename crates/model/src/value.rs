@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::*;
 
-use crate::Layout;
+use crate::{Layout, Type};
 use crate::dictionary::TextDictionary;
 
 /// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
@@ -17,20 +17,70 @@ pub struct Numeric {
     pub scale: u8,
     /// Whether a quotient, root or the like went into it. Only such a value is ever rounded to fit 38 digits.
     pub is_approximate: bool,
+    pub remainder: Remainder,
+}
+
+/// What a [`Numeric`] lost when it was rounded to 38 digits. Arithmetic uses it, and it is never shown.
+///
+/// It is what must be added to the numeric's magnitude, with at most 15 places. But a value that would have been
+/// rounded to zero has a mantissa of ±1 at 38 places, and its remainder is the whole magnitude, in just 18 digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Remainder {
+    pub units: i64,
+    /// How far the last digit of `units` lies beyond that of the mantissa.
+    pub places: u16,
+}
+
+impl Remainder {
+    pub const NONE: Self = Self { units: 0, places: 0 };
+    pub const GUARD_DIGITS: u16 = 15;
+    pub const WHOLE_DIGITS: u32 = 18;
+    pub const MOST_PLACES: u16 = 4000;
+
+    #[inline]
+    pub fn is_whole_value(self) -> bool {
+        self.places > Self::GUARD_DIGITS
+    }
+
+    /// Orders the remainders of one mantissa at 38 places. Its size is under `2^79`.
+    fn order(self) -> i128 {
+        match self.is_whole_value() {
+            true => i128::from(self.units) - (i128::from(self.places) << 61),
+            false => i128::from(self.units) * 10_i128.pow((Self::GUARD_DIGITS - self.places).into()),
+        }
+    }
 }
 
 impl Numeric {
     const APPROXIMATE_BIT: u32 = 6;
+    /// With fewer units of the 38th place than these, a value has so few digits that its remainder counts when it is compared.
+    const TINY_UNITS: i128 = 10_i128.pow(16);
+    /// The room that a tiny value's key has for its remainder.
+    const REMAINDER_BITS: u8 = 80;
+    /// What the keys of all other values are moved by, to make that room.
+    const TINY_KEYS: i256 = i256::from_parts(0, 1 << 8);
 
     #[inline]
     pub const fn new(mantissa: i128, scale: u8) -> Self {
-        Self { mantissa, scale, is_approximate: false }
+        Self { mantissa, scale, is_approximate: false, remainder: Remainder::NONE }
     }
 
     #[must_use]
     #[inline]
     pub const fn approximate(self) -> Self {
         Self { is_approximate: true, ..self }
+    }
+
+    /// As it is printed, without its remainder.
+    #[must_use]
+    #[inline]
+    pub const fn shown(self) -> Self {
+        Self { remainder: Remainder::NONE, ..self }
+    }
+
+    #[inline]
+    pub const fn has_remainder(self) -> bool {
+        self.remainder.places != 0
     }
 
     /// Packs the scale and the `is_approximate` flag into one byte.
@@ -42,23 +92,61 @@ impl Numeric {
     #[inline]
     pub fn with_header(mantissa: i128, header: u8) -> Self {
         let bit = 1 << Self::APPROXIMATE_BIT;
-        Self { mantissa, scale: header & !bit, is_approximate: header & bit != 0 }
+        Self { mantissa, scale: header & !bit, is_approximate: header & bit != 0, remainder: Remainder::NONE }
+    }
+
+    /// The header, and above it the guard digits, as a file holds them. Earlier builds read only the low byte.
+    #[inline]
+    pub fn stored_header(self) -> i64 {
+        let Remainder { units, places } = if self.remainder.is_whole_value() { Remainder::NONE } else { self.remainder };
+        units << 12 | i64::from(places) << 8 | i64::from(self.header())
+    }
+
+    #[inline]
+    pub fn with_stored_header(mantissa: i128, header: i64) -> Self {
+        let remainder = Remainder { units: header >> 12, places: (header >> 8 & 15) as u16 };
+        Self { remainder, ..Self::with_header(mantissa, header as u8) }
     }
 
     #[inline]
     pub fn pack(self) -> i256 {
-        i256::from_parts(self.mantissa as u128, self.header().into())
+        let Remainder { units, places } = self.remainder;
+        let high = i128::from(units) << 64 | i128::from(places) << 8 | i128::from(self.header());
+        i256::from_parts(self.mantissa as u128, high)
     }
 
     /// The bits beneath a NULL give any scale and mantissa, so a kernel must skip those rows or test them.
     #[inline]
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
-        Self::with_header(low as i128, high as u8)
+        let remainder = Remainder { units: (high >> 64) as i64, places: (high >> 8) as u16 };
+        Self { remainder, ..Self::with_header(low as i128, high as u8) }
     }
 
-    /// The value at a scale of 38, which orders and equates as SQL does. It also takes the bits beneath a NULL.
+    /// A key that orders and equates as SQL does. It also takes the bits beneath a NULL.
     pub fn comparable(self) -> i256 {
+        let units = self.at_full_scale();
+        match units.to_i128().filter(|units| units.unsigned_abs() < Self::TINY_UNITS as u128) {
+            Some(tiny) => {
+                let order = if self.scale == Type::MAX_PRECISION { self.remainder.order() * tiny.signum() } else { 0 };
+                (units << Self::REMAINDER_BITS).wrapping_add(i256::from_i128(order))
+            }
+            None if units.is_negative() => units.wrapping_sub(Self::TINY_KEYS),
+            None => units.wrapping_add(Self::TINY_KEYS),
+        }
+    }
+
+    /// From [`Numeric::comparable`] to [`Numeric::at_full_scale`], which is what every build hashes.
+    pub fn without_remainder(key: i256) -> i256 {
+        match key.wrapping_abs() < Self::TINY_KEYS {
+            true => key.wrapping_add(i256::ONE << (Self::REMAINDER_BITS - 1)) >> Self::REMAINDER_BITS,
+            false if key.is_negative() => key.wrapping_add(Self::TINY_KEYS),
+            false => key.wrapping_sub(Self::TINY_KEYS),
+        }
+    }
+
+    /// The value as it is shown, in units of the 38th place.
+    pub fn at_full_scale(self) -> i256 {
         /// For each scale, what brings it to 38.
         const FACTORS: [i128; 39] = {
             let mut factors = [1; 39];
@@ -72,14 +160,14 @@ impl Numeric {
         i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(FACTORS[usize::from(self.scale.min(38))]))
     }
 
-    /// The same value without trailing zeros after the point.
+    /// The value as it is shown, without trailing zeros after the point.
     #[must_use]
     pub fn trimmed(mut self) -> Self {
         while self.scale > 0 && self.mantissa % 10 == 0 {
             self.mantissa /= 10;
             self.scale -= 1;
         }
-        self
+        self.shown()
     }
 }
 

@@ -152,7 +152,7 @@ fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
         Layout::Numeric => vec![
             plane::<Decimal256Type>(array, |value| Numeric::unpack(value).mantissa as i64),
             plane::<Decimal256Type>(array, |value| excess(Numeric::unpack(value).mantissa)),
-            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).header().into()),
+            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).stored_header()),
         ],
         Layout::Interval => vec![
             plane::<IntervalMonthDayNanoType>(array, |value| value.months.into()),
@@ -236,7 +236,7 @@ impl EncodedBlock<'_> {
                 primitive::<Decimal128Type>(values.collect(), nulls)
             }
             Layout::Numeric => {
-                let join = |((low, excess), header)| Numeric::with_header(join_halves(low, excess), header as u8);
+                let join = |((low, excess), header)| Numeric::with_stored_header(join_halves(low, excess), header);
                 let values = plane()?.zip(plane()?).zip(plane()?).map(join).map(Numeric::pack);
                 primitive::<Decimal256Type>(values.collect(), nulls)
             }

@@ -5,6 +5,7 @@
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -15,7 +16,7 @@ use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::masks::{self, mask_of, with_nulls_filled};
 use model::strings::FlatStrings;
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Numeric, Result};
 
 use super::block::longest_string;
 use super::mix;
@@ -207,9 +208,17 @@ fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
         Layout::I32 if nulls.is_none() => {
             mix_in(hashes, array.as_primitive::<Int32Type>().values(), |value| i64::from(value) as u64)
         }
-        _ => lanes_of_comparable(array)
+        _ => lanes_of_comparable(&without_remainders(array))
             .iter()
             .for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
+    }
+}
+
+/// Senders hash keys for their receivers, which may be of an earlier build.
+fn without_remainders(keys: &ArrayRef) -> ArrayRef {
+    match keys.as_primitive_opt::<Decimal256Type>() {
+        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(Numeric::without_remainder)),
+        None => keys.clone(),
     }
 }
 

@@ -13,6 +13,7 @@ use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
+use crate::numeric::long::keeps_remainders;
 use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
 use crate::vector::cell::{Builder, Cell, View};
@@ -78,7 +79,12 @@ impl Call {
         if !underflow::is_tiny(result) || self.may_underflow && result.mantissa != 0 || is_exact() {
             return Ok(result);
         }
-        if self.may_underflow { Ok(Numeric { mantissa: sign, ..result }) } else { Err(underflow::error()) }
+        match self.may_underflow {
+            // Then only what is zero in PostgreSQL too is rounded to zero.
+            true if keeps_remainders() => Ok(result),
+            true => Ok(Numeric { mantissa: sign, ..result }),
+            false => Err(underflow::error()),
+        }
     }
 
     /// Fails if the operands may have underflowed, and the call would bring what they lost into view.

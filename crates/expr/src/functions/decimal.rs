@@ -7,7 +7,7 @@
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
 use model::Type::{Decimal, Int4, Numeric};
-use model::{Layout, Result, Type, Value};
+use model::{Layout, Remainder, Result, Type, Value};
 
 use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
@@ -87,7 +87,12 @@ pub const FUNCTIONS: &[Overload] = &[
     function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
     // For the terms of a variance, which ends in a quotient anyway.
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
-    function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
+    // A sum's terms may underflow, provided that something outweighs them.
+    function("(outweighed)", &[Numeric], Numeric, |r| match r.numeric(0) {
+        sum if underflow::is_faint(sum) && sum.has_remainder() && !r.call.may_underflow => Err(underflow::error()),
+        sum => ok(sum),
+    }),
+    function("trim_scale", &[Numeric], Numeric, |r| ok(numeric::long::trimmed(r.numeric(0)))),
 ];
 
 #[inline(always)]
@@ -209,7 +214,7 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         })
     });
     let narrow = |value: model::Numeric| {
-        let mantissa = i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value))?;
+        let mantissa = i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value) && !value.has_remainder())?;
         Some((mantissa, value.scale))
     };
     quotients.or_else(|| {
@@ -224,7 +229,7 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let mut recent = [None; 64];
     by_pairs(call, args, |sum, count| {
-        let operands = (sum.mantissa, sum.header(), count.mantissa);
+        let operands = (sum, count.mantissa);
         let position = (sum.mantissa ^ count.mantissa) as usize % recent.len();
         match &mut recent[position] {
             Some((known, mean)) if *known == operands => Ok(*mean),
@@ -303,7 +308,8 @@ fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
             let a = model::Numeric::unpack(a);
             let b = model::Numeric::unpack(b);
             // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
-            if a.scale.max(b.scale) > Type::MAX_PRECISION {
+            let is_sound = |it: model::Numeric| it.scale <= Type::MAX_PRECISION && it.remainder.places <= Remainder::MOST_PLACES;
+            if !is_sound(a) || !is_sound(b) {
                 return (i256::ZERO, true);
             }
             let mantissa = if sign > 0 { b.mantissa } else { b.mantissa.wrapping_neg() };

@@ -11,27 +11,46 @@ use num_bigint::{BigInt, Sign};
 
 use super::call::Row;
 use super::{Overload, WRITTEN, function, ok, writer};
+use crate::numeric::long::Long;
 use crate::numeric::transcendental::{rounded, ten_to};
-use crate::numeric::{MAX_DIGITS, from_int};
+use crate::numeric::underflow::has_underflowed;
+use crate::numeric::{MAX_DIGITS, from_int, overflow};
 use crate::vector::cell::Cell;
 
 pub const FUNCTIONS: &[Overload] = &[
     writer("(power_sums)", &[Numeric], Bytea, |r, out| {
         let value = r.numeric(0);
-        out.push(value.scale);
-        out.extend(value.mantissa.to_le_bytes());
+        let (mantissa, scale) = match has_underflowed(value) {
+            true => {
+                let Long { units, scale } = value.into();
+                (i128::try_from(units).map_err(|_| overflow())?, scale as u16)
+            }
+            false => (value.mantissa, value.scale.into()),
+        };
+        push_scale(scale, out);
+        out.extend(mantissa.to_le_bytes());
         WRITTEN
     })
     .infallible(),
     function("(spread)", &[Bytea, Bool, Bool], Numeric, spread),
 ];
 
+/// In place of a scale of one byte: one of two bytes follows.
+const LONG_SCALE: u8 = u8::MAX;
+
+fn push_scale(scale: u16, out: &mut Vec<u8>) {
+    match u32::from(scale) {
+        ..=MAX_DIGITS => out.push(scale as u8),
+        _ => out.extend([LONG_SCALE].into_iter().chain(scale.to_le_bytes())),
+    }
+}
+
 /// The default is that of no numbers.
 #[derive(Clone, Default)]
 pub struct PowerSums {
     count: u64,
     /// The places of `sum`. Those of `squares` are twice as many.
-    scale: u8,
+    scale: u16,
     sum: BigInt,
     squares: BigInt,
 }
@@ -39,7 +58,11 @@ pub struct PowerSums {
 impl PowerSums {
     /// Adds what [`PowerSums::to_bytes`] wrote, or one number: its scale, and a mantissa of 16 bytes.
     pub fn add_bytes(&mut self, bytes: &[u8]) -> Option<()> {
-        let (&scale, rest) = bytes.split_first().filter(|(scale, _)| u32::from(**scale) <= MAX_DIGITS)?;
+        let (scale, rest) = match bytes {
+            [LONG_SCALE, low, high, rest @ ..] => (u16::from_le_bytes([*low, *high]), rest),
+            [scale, rest @ ..] => ((*scale).into(), rest),
+            [] => return None,
+        };
         let Ok(mantissa) = rest.try_into().map(i128::from_le_bytes) else {
             let (count, rest) = rest.split_first_chunk()?;
             let (sum_length, rest) = rest.split_first_chunk()?;
@@ -79,7 +102,9 @@ impl PowerSums {
     pub fn to_bytes(&self) -> Vec<u8> {
         let sum = self.sum.to_signed_bytes_le();
         let squares = self.squares.to_signed_bytes_le();
-        [&[self.scale][..], &self.count.to_le_bytes(), &(sum.len() as u64).to_le_bytes(), &sum, &squares].concat()
+        let mut scale = Vec::new();
+        push_scale(self.scale, &mut scale);
+        [&scale[..], &self.count.to_le_bytes(), &(sum.len() as u64).to_le_bytes(), &sum, &squares].concat()
     }
 
     /// Allows for the spare room of both integers.
@@ -102,26 +127,10 @@ fn spread(r: Row) -> Result<Cell> {
     if moment.sign() != Sign::Plus {
         return ok(from_int(0));
     }
-    let moment_scale = 2 * u32::from(sums.scale);
-    let divisor = BigInt::from(sums.count) * freedom;
-    let scale = quotient_scale(&moment, moment_scale, &divisor);
-    let variance = (moment * ten_to(scale - moment_scale) + &divisor / 2_u32) / divisor;
+    let divisor = Long { units: BigInt::from(sums.count) * freedom, scale: 0 };
+    let Long { units: variance, scale } = Long { units: moment, scale: 2 * u32::from(sums.scale) }.over(&divisor);
     // The root has a place more than is wanted, from which it is rounded.
     let (units, places) = if is_root { ((variance * ten_to(scale + 2)).sqrt(), scale + 1) } else { (variance, scale) };
     let result = rounded(&units, places, scale as i32)?;
     ok(r.call.check_underflow(result, 1, || units == ten_to(places - u32::from(result.scale)) * result.mantissa)?)
-}
-
-/// The places that PostgreSQL gives a quotient of positive numbers, as in [`crate::numeric::divide`].
-fn quotient_scale(dividend: &BigInt, dividend_scale: u32, divisor: &BigInt) -> u32 {
-    let leading_group = |units: &BigInt, scale: u32| {
-        let digits = units.to_string() + "000";
-        let exponent = digits.len() as i32 - 4 - scale as i32;
-        let first: u32 = digits[..=exponent.rem_euclid(4) as usize].parse().unwrap_or_default();
-        (exponent.div_euclid(4), first)
-    };
-    let (dividend_weight, dividend_first) = leading_group(dividend, dividend_scale);
-    let (divisor_weight, divisor_first) = leading_group(divisor, 0);
-    let weight = dividend_weight - divisor_weight - i32::from(dividend_first <= divisor_first);
-    (16 - 4 * weight).max(dividend_scale as i32) as u32
 }

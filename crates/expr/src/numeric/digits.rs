@@ -76,6 +76,11 @@ pub const EXACT_FLOAT_SCALE: u8 = 22;
 
 /// The nearest float.
 pub fn to_float(value: Numeric) -> f64 {
+    if super::underflow::has_underflowed(value) {
+        let super::long::Long { units, scale } = value.into();
+        let float: f64 = format!("{units}e-{scale}").parse().expect("digits spell a float");
+        return if float == 0.0 { f64::from_bits(1).copysign(float) } else { float };
+    }
     if value.mantissa.abs() <= EXACT_FLOAT_INTEGER.into() && value.scale <= EXACT_FLOAT_SCALE {
         return value.mantissa as i64 as f64 / pow10(value.scale) as f64;
     }

@@ -4,9 +4,10 @@
 //!
 //! Invariant: a sum or product is exact or is an error, unless a quotient went into it. Then it may be rounded, but
 //! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`]. The callers look for an
-//! [`underflow`].
+//! [`underflow`]. What rounding takes off is kept for the next step: see [`long`].
 
 pub(crate) mod digits;
+pub(crate) mod long;
 mod shortcuts;
 pub(crate) mod transcendental;
 pub(crate) mod underflow;
@@ -14,7 +15,7 @@ pub(crate) mod underflow;
 use std::cmp::Ordering;
 
 use arrow::datatypes::i256;
-use model::{Numeric, Result, SqlError, SqlState, Type};
+use model::{Numeric, Remainder, Result, SqlError, SqlState, Type};
 
 pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
 /// The significant digits that PostgreSQL gives a quotient at least.
@@ -124,22 +125,37 @@ fn wide_divide_rounding(dividend: i256, divisor: i256) -> i256 {
 }
 
 /// Brings a result within 38 digits by giving up places: zeros, or if it is approximate, any beyond the 16th.
-pub fn fit(mantissa: i256, scale: u32, is_approximate: bool) -> Result<Numeric> {
+fn fit(mantissa: i256, scale: u32, is_approximate: bool) -> Result<Numeric> {
+    fit_keeping(mantissa, scale, is_approximate.then_some(QUOTIENT_DIGITS as u32))
+}
+
+/// An approximate result may be rounded down to `least_places`.
+fn fit_keeping(mantissa: i256, scale: u32, least_places: Option<u32>) -> Result<Numeric> {
+    let is_approximate = least_places.is_some();
     if let Some(mantissa) = mantissa.to_i128().filter(|&narrow| fits(narrow) && scale <= MAX_DIGITS) {
-        return Ok(Numeric { mantissa, scale: scale as u8, is_approximate });
+        return Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale as u8) });
     }
-    let keep = if is_approximate { QUOTIENT_DIGITS as u32 } else { u32::MAX };
+    let has_remainder = is_approximate && long::keeps_remainders();
     for dropped in scale.saturating_sub(MAX_DIGITS)..=scale {
-        let unit = wide_pow10(dropped).ok_or_else(overflow)?;
-        let rounded = wide_divide_rounding(mantissa, unit);
-        if let Some(narrow) = rounded.to_i128().filter(|&narrow| fits(narrow)) {
-            if scale - dropped < keep && rounded * unit != mantissa {
-                break;
-            }
-            return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate });
+        let unit = wide_pow10(dropped);
+        let rounded = unit.map_or(i256::ZERO, |unit| wide_divide_rounding(mantissa, unit));
+        let Some(narrow) = rounded.to_i128().filter(|&narrow| fits(narrow)) else { continue };
+        let lost = mantissa - rounded * unit.unwrap_or_default();
+        if lost != i256::ZERO && least_places.is_none_or(|least| scale - dropped < least) {
+            break;
         }
+        if has_remainder && narrow == 0 && lost != i256::ZERO {
+            return long::below_last_place(mantissa, scale);
+        }
+        let remainder = if has_remainder { long::guard_digits(narrow, lost, dropped) } else { Remainder::NONE };
+        return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate, remainder });
     }
     Err(overflow())
+}
+
+#[inline(always)]
+fn either_has_remainder(a: Numeric, b: Numeric) -> bool {
+    a.has_remainder() | b.has_remainder()
 }
 
 /// The mantissas at the larger of the two scales.
@@ -160,7 +176,8 @@ fn wide_align(a: Numeric, b: Numeric) -> (i256, i256) {
 
 #[inline]
 pub fn compare(a: Numeric, b: Numeric) -> Ordering {
-    align(a, b).map_or_else(|| a.comparable().cmp(&b.comparable()), |(a, b)| a.cmp(&b))
+    let aligned = align(a, b).filter(|_| !either_has_remainder(a, b));
+    aligned.map_or_else(|| a.comparable().cmp(&b.comparable()), |(a, b)| a.cmp(&b))
 }
 
 #[inline]
@@ -172,7 +189,8 @@ pub fn negate(value: Numeric) -> Numeric {
 pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
     let is_approximate = a.is_approximate || b.is_approximate;
     match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
-        Some(mantissa) if fits(mantissa) => Ok(Numeric { mantissa, scale: a.scale.max(b.scale), is_approximate }),
+        _ if either_has_remainder(a, b) => long::add(a, b),
+        Some(mantissa) if fits(mantissa) => Ok(Numeric { is_approximate, ..Numeric::new(mantissa, a.scale.max(b.scale)) }),
         _ => wide_add(a, b),
     }
 }
@@ -192,7 +210,8 @@ pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
     let scale = a.scale + b.scale;
     let is_approximate = a.is_approximate || b.is_approximate;
     match product(a.mantissa, b.mantissa) {
-        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { mantissa, scale, is_approximate }),
+        _ if either_has_remainder(a, b) => long::multiply(a, b),
+        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale) }),
         _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), is_approximate),
     }
 }
@@ -217,6 +236,9 @@ pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     }
     let ((a_weight, a_first), (b_weight, b_first)) = (leading_group(a), leading_group(b));
     let weight = a_weight - b_weight - i32::from(a_first <= b_first);
+    if either_has_remainder(a, b) || QUOTIENT_DIGITS - weight * 4 > MAX_DIGITS as i32 && long::keeps_remainders() {
+        return long::divide(a, b);
+    }
     let wanted = (QUOTIENT_DIGITS - weight * 4).clamp(a.scale.max(b.scale).into(), MAX_DIGITS as i32) as u8;
     let shift = wanted - a.scale + b.scale;
     let dividend =
@@ -227,7 +249,11 @@ pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
         return Ok(Numeric::new(((dividend + divisor / 2) / divisor) as i128 * sign, wanted).approximate());
     }
     // A quotient that is too long for 38 digits has far more than the 16 that are promised.
-    (0..=wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow)
+    match wide_divide(a, b, wanted) {
+        Some(quotient) => Ok(quotient),
+        None if long::keeps_remainders() => long::divide(a, b),
+        None => (0..wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow),
+    }
 }
 
 /// The same as [`divide`] for mantissas of 64 bits, each with its scale. It declines where that would fail or need 256 bits.
@@ -243,7 +269,8 @@ pub(crate) fn divide_narrow((a, a_scale): (i64, u8), (b, b_scale): (i64, u8)) ->
     let (a_weight, a_first) = leading_group(a.unsigned_abs(), a_scale).unwrap_or((0, 0));
     let (b_weight, b_first) = leading_group(b.unsigned_abs(), b_scale)?;
     let weight = a_weight - b_weight - i32::from(a_first <= b_first);
-    let wanted = (QUOTIENT_DIGITS - weight * 4).max(a_scale.max(b_scale).into()).min(MAX_DIGITS as i32) as u8;
+    let wanted = (QUOTIENT_DIGITS - weight * 4).max(a_scale.max(b_scale).into());
+    let wanted = (wanted <= MAX_DIGITS as i32).then_some(wanted as u8)?;
     let unit = *POWERS_OF_TEN.get(usize::from(wanted - a_scale + b_scale))? as u128;
     let dividend = u128::from(a.unsigned_abs()).checked_mul(unit).filter(|&it| it < pow10(MAX_DIGITS) as u128)?;
     let divisor = u128::from(b.unsigned_abs());
@@ -270,7 +297,7 @@ pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
     let scale = a.scale.max(b.scale);
     let is_approximate = a.is_approximate || b.is_approximate;
     if let Some((a, b)) = align(a, b) {
-        return Ok(Numeric { mantissa: a.checked_rem(b).ok_or_else(division_by_zero)?, scale, is_approximate });
+        return Ok(Numeric { is_approximate, ..Numeric::new(a.checked_rem(b).ok_or_else(division_by_zero)?, scale) });
     }
     let (a, b) = wide_align(a, b);
     fit(a.checked_rem(b).ok_or_else(division_by_zero)?, scale.into(), is_approximate)

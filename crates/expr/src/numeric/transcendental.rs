@@ -8,11 +8,14 @@ use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
 use super::digits::to_float;
+use super::long::{Long, MOST_QUOTIENT_PLACES, keeps_remainders};
+use super::underflow::has_underflowed;
 use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10, shortcuts};
 
 const PLACES: u32 = 100;
 static ONE: Global<BigInt> = Global::new(|| ten_to(PLACES));
 static LN_2: Global<BigInt> = Global::new(|| ln_near_one(&(&*ONE * 2)));
+static LN_10: Global<BigInt> = Global::new(|| ln_near_one(&(&*ONE * 10 / 8)) + &*LN_2 * 3);
 
 pub(crate) fn ten_to(exponent: u32) -> BigInt {
     BigInt::from(10).pow(exponent)
@@ -24,6 +27,10 @@ fn fixed(value: Numeric) -> BigInt {
 
 /// Rounds `value / 10^places` to the wanted scale, or to as much of it as fits.
 pub(crate) fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeric> {
+    if keeps_remainders() {
+        let scale = (wanted.clamp(0, MOST_QUOTIENT_PLACES) as u32).min(places);
+        return Long { units: value.clone(), scale: places }.at_scale(scale).fit(0);
+    }
     let at_scale = |scale: u32| {
         let unit = ten_to(places - scale);
         let magnitude = i128::try_from((BigInt::from(value.magnitude().clone()) + &unit / 2) / unit).ok()?;
@@ -35,7 +42,8 @@ pub(crate) fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeri
 
 /// The scale that shows 16 significant digits of a result near `10^weight`, and no fewer places than the inputs had.
 fn scale_for(weight: i32, inputs: &[Numeric]) -> i32 {
-    inputs.iter().map(|input| i32::from(input.scale)).fold(QUOTIENT_DIGITS - weight, i32::max)
+    let lost = |input: Numeric| if has_underflowed(input) { input.remainder.places } else { 0 };
+    inputs.iter().map(|&input| i32::from(input.scale) + i32::from(lost(input))).fold(QUOTIENT_DIGITS - weight, i32::max)
 }
 
 /// `2 atanh((x - 1) / (x + 1))`.
@@ -56,6 +64,11 @@ fn fixed_ln(value: Numeric) -> Result<BigInt> {
     if value.mantissa <= 0 {
         let what = if value.mantissa == 0 { "zero" } else { "a negative number" };
         return fail!(INVALID_ARGUMENT_FOR_LOG, "cannot take logarithm of {what}");
+    }
+    if has_underflowed(value) {
+        let Long { units, scale } = value.into();
+        let digits = Numeric::new(i128::try_from(units).map_err(|_| overflow())?, 0);
+        return Ok(fixed_ln(digits)? - &*LN_10 * scale);
     }
     let doublings = to_float(value).log2().round() as i32;
     let reduced = if doublings > 0 { fixed(value) >> doublings } else { fixed(value) << -doublings };
@@ -86,6 +99,13 @@ fn fixed_exp(x: &BigInt) -> Result<BigInt> {
     Ok(if doublings > 0 { sum << doublings } else { sum >> -doublings })
 }
 
+/// `exp(x)` to the wanted scale. A small result is computed with its point moved, so that it keeps its digits.
+fn rounded_exp(x: &BigInt, wanted: i32) -> Result<Numeric> {
+    let most = if keeps_remainders() { MOST_QUOTIENT_PLACES } else { 0 };
+    let shift = i32::try_from(-x / &*LN_10).unwrap_or_default().clamp(0, most) as u32;
+    rounded(&fixed_exp(&(x + &*LN_10 * shift))?, PLACES + shift, wanted)
+}
+
 /// PostgreSQL's estimate of the power of ten of `ln(value)`.
 fn ln_weight(value: Numeric) -> i32 {
     let float = to_float(value);
@@ -99,7 +119,8 @@ fn ln_weight(value: Numeric) -> i32 {
 }
 
 pub fn sqrt(value: Numeric) -> Result<Numeric> {
-    root(value, scale_for(leading_group(value).0 * 2 + 1, &[value]))
+    let weight = if has_underflowed(value) { Long::from(value).weight() } else { leading_group(value).0 };
+    root(value, scale_for(weight * 2 + 1, &[value]))
 }
 
 /// A standard deviation has just as many places as its variance.
@@ -111,11 +132,11 @@ fn root(value: Numeric, wanted: i32) -> Result<Numeric> {
     if value.mantissa < 0 {
         return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
     }
-    if let Some(root) = shortcuts::root(value, wanted) {
+    if let Some(root) = shortcuts::root(value, wanted).filter(|_| !has_underflowed(value)) {
         return Ok(root);
     }
     let places = wanted as u32 + 1;
-    let root = (BigInt::from(value.mantissa) * ten_to(2 * places - u32::from(value.scale))).sqrt();
+    let root = Long::from(value).at_scale(2 * places).units.sqrt();
     rounded(&root, places, wanted)
 }
 
@@ -141,7 +162,7 @@ pub fn log(base: Numeric, value: Numeric) -> Result<Numeric> {
 pub fn exp(value: Numeric) -> Result<Numeric> {
     let weight = (to_float(value) * std::f64::consts::LOG10_E).clamp(-1000.0, 1000.0) as i32;
     let scale = scale_for(weight, &[value]);
-    shortcuts::exp(value, scale).map_or_else(|| rounded(&fixed_exp(&fixed(value))?, PLACES, scale), Ok)
+    shortcuts::exp(value, scale).map_or_else(|| rounded_exp(&fixed(value), scale), Ok)
 }
 
 pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
@@ -163,22 +184,22 @@ pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
     };
     let times = whole.filter(|times| (0..=64).contains(times));
     let shortcut = times.and_then(|times| shortcuts::power(base, times as u32, scale));
-    if let Some(power) =
-        shortcut.or_else(|| (base.mantissa > 0).then(|| shortcuts::any_power(base, exponent, scale))?)
-    {
+    let shortcut = shortcut.or_else(|| (base.mantissa > 0).then(|| shortcuts::any_power(base, exponent, scale))?);
+    if let Some(power) = shortcut.filter(|_| !has_underflowed(base)) {
         return Ok(power);
     }
     // Small whole powers are multiplied out, so that a result that lies on a half is rounded as one.
     if let Some(times) = times {
-        let exact = BigInt::from(base.mantissa).pow(times as u32) * ten_to(MAX_DIGITS);
-        return rounded(&exact, u32::from(base.scale) * times as u32 + MAX_DIGITS, scale);
+        let base = Long::from(base);
+        let exact = base.units.pow(times as u32) * ten_to(MAX_DIGITS);
+        return rounded(&exact, base.scale * times as u32 + MAX_DIGITS, scale);
     }
     if base.mantissa == 0 {
         return rounded(&BigInt::ZERO, PLACES, scale);
     }
-    let result = fixed_exp(&(fixed_ln(magnitude)? * fixed(exponent) / &*ONE))?;
+    let result = rounded_exp(&(fixed_ln(magnitude)? * fixed(exponent) / &*ONE), scale)?;
     let negative = base.mantissa < 0 && whole.is_some_and(|times| times % 2 != 0);
-    rounded(&if negative { -result } else { result }, PLACES, scale)
+    Ok(if negative { super::negate(result) } else { result })
 }
 
 #[cfg(test)]

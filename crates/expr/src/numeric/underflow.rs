@@ -4,7 +4,8 @@
 //! Here such a result would lose them, or become zero, and what is computed from it could be wrong in its first digit.
 //!
 //! Where those digits are seen, it is an error. Elsewhere the result goes on as a *faint* value: it is not zero, and has
-//! the right sign. An operation that would magnify a faint value, or has nothing else to show, fails in its turn.
+//! the right sign, and its remainder has the digits by which it is compared and sorted. An operation that would
+//! magnify a faint value, or has nothing else to show, fails in its turn.
 
 use model::{Numeric, SqlError, SqlState, Type};
 use num_bigint::BigInt;
@@ -24,6 +25,12 @@ pub(crate) fn is_tiny(value: Numeric) -> bool {
 #[inline]
 pub(crate) fn is_faint(value: Numeric) -> bool {
     is_tiny(value) && value.is_approximate && value.mantissa != 0
+}
+
+/// Whether its remainder holds digits that matter.
+#[inline]
+pub(crate) fn has_underflowed(value: Numeric) -> bool {
+    value.has_remainder() && is_tiny(value)
 }
 
 /// The power of ten of its first digit.

@@ -121,7 +121,10 @@ impl Request<'_, '_> {
                 ));
             }
             ("sum", [arg]) if self.could_round_sum(arg) && !arg.is_volatile() => {
-                return self.long_sum(arg.clone())?.total();
+                return match expr::keeps_remainders() {
+                    true => expr::call("(outweighed)", vec![self.sum(arg.clone())]),
+                    false => self.long_sum(arg.clone())?.total(),
+                };
             }
             ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
@@ -178,7 +181,7 @@ impl Request<'_, '_> {
         let value =
             if value.ty() == Type::Float4 { expr::coerce(value, Type::Float8, Coercion::Implicit)? } else { value };
         let count = self.binder.copy_of(&value).map(|value| self.count(vec![value]))?;
-        if self.could_round_sum(&value) {
+        if self.could_round_sum(&value) && !expr::keeps_remainders() {
             return self.long_sum(value)?.mean(&count);
         }
         let mut sum = self.sum(value);

@@ -5,6 +5,8 @@
 //! beyond the 12th, are added up too. That sum is short enough to be exact. And the rounded sum keeps 16 places, so it
 //! tells exactly what the terms' first 12 places come to.
 //!
+//! This serves only until the cluster version lets a numeric keep its [`model::Remainder`].
+//!
 //! Invariant: a result depends on nothing but the exact sum and the count.
 
 use expr::{CompareOp, Expr};

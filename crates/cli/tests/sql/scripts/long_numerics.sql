@@ -38,3 +38,16 @@ SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amoun
 CREATE FUNCTION cents_or_null(amount text) RETURNS numeric LANGUAGE plpgsql AS
     $$ BEGIN RETURN amount::numeric(38, 2); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
 SELECT cents_or_null('1e40'), cents_or_null('1e36'), cents_or_null('1.005');
+
+-- What a product loses to its 38 digits is kept for the next step, so what is equal in exact arithmetic is equal here.
+CREATE VIEW weighed AS SELECT id, lane, kg + id % 7 AS kg, rate FROM rated JOIN shipment USING (id, lane);
+CREATE TABLE kept AS SELECT * FROM weighed;
+SELECT lane, sum(rate * kg) / sum(kg) = min(rate), sum(rate * kg) / nullif(sum(kg), 0) - max(rate) = 0 FROM weighed GROUP BY lane ORDER BY lane;
+SELECT count(*) FROM (SELECT sum(kg * rate) AS cost, sum(kg) AS kg, min(rate) AS rate FROM kept GROUP BY lane) s WHERE cost / kg <> rate;
+SELECT count(*) FROM (SELECT rate, sum(rate * kg) OVER w / sum(kg) OVER w AS mean FROM weighed WINDOW w AS (PARTITION BY lane)) s WHERE rate <> mean;
+SELECT count(*) FROM weighed WHERE rate * kg / kg <> rate OR (rate + 1000000) - 1000000 <> rate OR rate * (kg + 1) <> rate * kg + rate;
+SELECT count(*) FROM weighed w JOIN kept k USING (id) WHERE w.rate * w.kg = k.rate * k.kg;
+SELECT count(*) FROM (SELECT lane, sum(rate * kg) / sum(kg) AS rate FROM kept GROUP BY lane) s JOIN weighed USING (lane, rate);
+SELECT count(*) FROM (SELECT lane, sum(DISTINCT rate * kg) / sum(DISTINCT kg) AS rate FROM kept GROUP BY lane) s JOIN weighed USING (lane, rate);
+SELECT count(*), sum(rate - rate::text::numeric) = 0 FROM weighed WHERE rate = rate::text::numeric AND rate - rate::text::numeric = 0;
+SELECT round(1e30 / 7 / 3 + 1, 6), round(1e21 / 7.000000000000000001 * 1000000, 6);

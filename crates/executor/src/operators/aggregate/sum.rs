@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use expr::{Moments, PowerSums};
+use expr::{Moments, PowerSums, RemainderSum};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
 use super::fold::{Fold, out_of_range, primitives};
@@ -121,6 +121,7 @@ pub struct WideNumeric {
     mantissa: i256,
     scale: u8,
     is_approximate: bool,
+    remainders: RemainderSum,
 }
 
 impl Fold for NumericSum {
@@ -137,7 +138,9 @@ impl Fold for NumericSum {
 
     #[inline(always)]
     fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize) {
-        let term @ Numeric { mantissa, scale, is_approximate } = Numeric::unpack(values[row]);
+        let term = Numeric::unpack(values[row]);
+        let term = if term.has_remainder() { state.remainders.take(term) } else { term };
+        let Numeric { mantissa, scale, is_approximate, .. } = term;
         // After the first few terms the sum has places enough, and it is nearly always far from overflowing.
         let is_modest = i64::try_from(state.mantissa.to_parts().1).is_ok();
         match expr::numeric::mantissa_at(term, state.scale) {
@@ -145,7 +148,10 @@ impl Fold for NumericSum {
                 state.mantissa = state.mantissa.wrapping_add(i256::from_i128(aligned));
                 state.is_approximate |= is_approximate;
             }
-            _ => self.merge(state, &WideNumeric { mantissa: i256::from_i128(mantissa), scale, is_approximate }),
+            _ => {
+                let mantissa = i256::from_i128(mantissa);
+                self.merge(state, &WideNumeric { mantissa, scale, is_approximate, ..WideNumeric::default() });
+            }
         }
     }
 
@@ -158,13 +164,14 @@ impl Fold for NumericSum {
             places => term.mantissa.checked_mul(i256::from_i128(10i128.pow(places.into()))),
         };
         let mantissa = aligned(state).zip(aligned(later)).and_then(|(a, b)| a.checked_add(b)).unwrap_or(i256::MIN);
-        *state = WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate };
+        *state = WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate, ..*state };
+        state.remainders.merge(&later.remainders);
     }
 
     fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-        let narrow = |WideNumeric { mantissa, scale, is_approximate }| match mantissa == i256::MIN {
+        let narrow = |WideNumeric { mantissa, scale, is_approximate, remainders }| match mantissa == i256::MIN {
             true => Err(expr::numeric::overflow()),
-            false => expr::fit_numeric(mantissa, scale.into(), is_approximate).map(Numeric::pack),
+            false => remainders.finish(mantissa, scale, is_approximate).map(Numeric::pack),
         };
         let sums = states.into_iter().map(narrow).collect::<Result<Vec<_>>>()?;
         Ok(Arc::new(Decimal256Array::new(sums.into(), nulls)))

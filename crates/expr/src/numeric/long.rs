@@ -1,0 +1,262 @@
+//! Arithmetic on numerics together with their [`Remainder`]s.
+//!
+//! PostgreSQL's sums and products are exact, so `sum(rate * kg) / sum(kg)` is `rate` if every row has that rate. Here a
+//! product of quotients fills all 38 digits, and rounding each step would spoil the last one. So a rounded result keeps
+//! 15 *guard digits*, which the next step uses. A result that would round to zero keeps its first 18 digits, however
+//! far behind the point they lie.
+//!
+//! Invariant: numerics that compare equal have a difference of zero, whatever their guard digits.
+
+use arrow::datatypes::i256;
+use model::version::{self, FormatVersion};
+use model::{Numeric, Remainder, Result};
+use num_bigint::{BigInt, Sign};
+
+use super::transcendental::ten_to;
+use super::underflow::{self, is_tiny};
+use super::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, divide_rounding, fit, fit_keeping, overflow, pow10};
+use super::{wide_divide_rounding, wide_pow10};
+
+/// PostgreSQL gives no quotient, root or power more places than these.
+pub(super) const MOST_QUOTIENT_PLACES: i32 = 1000;
+/// More than a numeric and its guard digits have, and fewer than 256 bits hold.
+const WORKING_DIGITS: u32 = 64;
+
+/// An earlier build would ignore a remainder, and its answers would then differ from this one's.
+pub fn keeps_remainders() -> bool {
+    version::allows(FormatVersion::V3)
+}
+
+/// `units / 10^scale`, of any length.
+pub(crate) struct Long {
+    pub units: BigInt,
+    pub scale: u32,
+}
+
+impl From<Numeric> for Long {
+    fn from(value: Numeric) -> Self {
+        let Remainder { units, places } = value.remainder;
+        let mut whole = BigInt::from(units) * value.mantissa.signum();
+        if !value.remainder.is_whole_value() {
+            whole += BigInt::from(value.mantissa) * pow10(places);
+        }
+        Long { units: whole, scale: u32::from(value.scale) + u32::from(places) }
+    }
+}
+
+impl Long {
+    /// Halves go away from zero.
+    pub fn at_scale(self, scale: u32) -> Long {
+        let units = match self.scale.checked_sub(scale) {
+            Some(0) => self.units,
+            Some(dropped) => rounded_quotient(&self.units, &ten_to(dropped)),
+            None => self.units * ten_to(scale - self.scale),
+        };
+        Long { units, scale }
+    }
+
+    fn plus(self, other: Long) -> Long {
+        let scale = self.scale.max(other.scale);
+        Long { units: self.at_scale(scale).units + other.at_scale(scale).units, scale }
+    }
+
+    /// An approximate numeric, which must have room for `least_places` unless the rest are zeros.
+    pub fn fit(self, least_places: u32) -> Result<Numeric> {
+        let digits = (self.units.bits() * 1233 / 4096) as u32;
+        let scale = self.scale.saturating_sub(digits.saturating_sub(WORKING_DIGITS));
+        let units = self.at_scale(scale).units;
+        let mut bytes = [if units.sign() == Sign::Minus { u8::MAX } else { 0 }; 32];
+        let low = units.to_signed_bytes_le();
+        bytes[..30].get_mut(..low.len()).ok_or_else(overflow)?.copy_from_slice(&low);
+        fit_keeping(i256::from_le_bytes(bytes), scale, Some(least_places))
+    }
+
+    /// The position and value of the first digit in base 10,000.
+    fn leading_group(&self) -> (i32, u32) {
+        if self.units.sign() == Sign::NoSign {
+            return (0, 0);
+        }
+        let digits = self.units.magnitude().to_string() + "000";
+        let exponent = digits.len() as i32 - 4 - self.scale as i32;
+        (exponent.div_euclid(4), digits[..=exponent.rem_euclid(4) as usize].parse().unwrap_or_default())
+    }
+
+    pub fn weight(&self) -> i32 {
+        self.leading_group().0
+    }
+
+    /// The quotient, with the places that PostgreSQL gives it. The divisor is not zero.
+    pub fn over(self, divisor: &Long) -> Long {
+        let (weight, first) = self.leading_group();
+        let (divisor_weight, divisor_first) = divisor.leading_group();
+        let weight = weight - divisor_weight - i32::from(first <= divisor_first);
+        let wanted = (QUOTIENT_DIGITS - 4 * weight).max(self.scale.max(divisor.scale) as i32);
+        let scale = wanted.min(MOST_QUOTIENT_PLACES) as u32;
+        let dividend = self.at_scale(scale + divisor.scale);
+        Long { units: rounded_quotient(&dividend.units, &divisor.units), scale }
+    }
+}
+
+fn rounded_quotient(dividend: &BigInt, divisor: &BigInt) -> BigInt {
+    let magnitude = (dividend.magnitude() + divisor.magnitude() / 2_u32) / divisor.magnitude();
+    BigInt::from_biguint(dividend.sign() * divisor.sign(), magnitude)
+}
+
+/// What was `lost` when a mantissa was `rounded` by so many places.
+pub(super) fn guard_digits(rounded: i128, lost: i256, dropped: u32) -> Remainder {
+    if rounded == 0 {
+        return Remainder::NONE;
+    }
+    let places = dropped.min(Remainder::GUARD_DIGITS.into());
+    let units = wide_pow10(dropped - places).map_or(0, |unit| wide_divide_rounding(lost, unit).as_i128());
+    Remainder { units: (units * rounded.signum()) as i64, places: places as u16 }
+}
+
+/// The numeric for a value that would round to zero at 38 places, and is not zero.
+pub(super) fn below_last_place(mantissa: i256, scale: u32) -> Result<Numeric> {
+    let sign = if mantissa.is_negative() { -1 } else { 1 };
+    let mut units = mantissa.wrapping_abs();
+    let mut places = scale - MAX_DIGITS;
+    let has_digits = |units: i256, count: u32| wide_pow10(count - 1).is_some_and(|least| units >= least);
+    while !has_digits(units, Remainder::WHOLE_DIGITS) {
+        units *= i256::from_i128(10);
+        places += 1;
+    }
+    // Rounding up may make one digit more, which is a zero.
+    while let excess @ 1.. = (1..).take_while(|more| has_digits(units, Remainder::WHOLE_DIGITS + more)).count() as u32 {
+        units = wide_divide_rounding(units, wide_pow10(excess).ok_or_else(overflow)?);
+        places -= excess;
+    }
+    let places = u16::try_from(places).ok().filter(|&it| it <= Remainder::MOST_PLACES).ok_or_else(underflow::error)?;
+    let remainder = Remainder { units: units.as_i128() as i64, places };
+    Ok(Numeric { remainder, ..Numeric::new(sign, MAX_DIGITS as u8).approximate() })
+}
+
+#[cold]
+pub(super) fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let shown = || super::add(a.shown(), b.shown());
+    let exact = Long::from(a).plus(b.into());
+    match is_tiny(a) || is_tiny(b) {
+        true => exact.fit(QUOTIENT_DIGITS as u32),
+        false if super::compare(a, super::negate(b)).is_eq() => shown(),
+        false => fit_sum(exact, a.scale.max(b.scale)).or_else(|_| shown()),
+    }
+}
+
+/// When terms of `scale` places cancel, what their guard digits leave is not to be trusted, and must not pass for an underflow.
+fn fit_sum(exact: Long, scale: u8) -> Result<Numeric> {
+    let sum = Long { units: exact.units.clone(), ..exact }.fit(QUOTIENT_DIGITS as u32)?;
+    if is_tiny(sum) { exact.at_scale(scale.into()).fit(0) } else { Ok(sum) }
+}
+
+#[cold]
+pub(super) fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let [left, right] = [a, b].map(Long::from);
+    let exact = Long { units: left.units * right.units, scale: left.scale + right.scale };
+    match exact.fit(QUOTIENT_DIGITS as u32) {
+        // Without its guard digits, a large product may end in zeros, and fit.
+        Err(_) if !is_tiny(a) && !is_tiny(b) => super::multiply(a.shown(), b.shown()),
+        product => product,
+    }
+}
+
+#[cold]
+pub(super) fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
+    Long::from(a).over(&b.into()).fit(0)
+}
+
+/// Without trailing zeros, unless digits follow those in its remainder.
+pub(crate) fn trimmed(value: Numeric) -> Numeric {
+    if value.remainder.units == 0 { value.trimmed() } else { value }
+}
+
+/// The sum of the remainders of a sum's terms. It floats, and keeps its first 36 digits.
+#[derive(Clone, Copy, Default)]
+pub struct RemainderSum {
+    units: i128,
+    scale: u16,
+    has_tiny_term: bool,
+}
+
+impl RemainderSum {
+    const DIGITS: u32 = 36;
+
+    /// Takes the term's remainder, and returns what is left to be added.
+    pub fn take(&mut self, term: Numeric) -> Numeric {
+        let Remainder { units, places } = term.remainder;
+        let units = i128::from(units) * term.mantissa.signum();
+        self.merge(&RemainderSum { units, scale: u16::from(term.scale) + places, has_tiny_term: is_tiny(term) });
+        Numeric { mantissa: if term.remainder.is_whole_value() { 0 } else { term.mantissa }, ..term.shown() }
+    }
+
+    pub fn merge(&mut self, other: &RemainderSum) {
+        let finest = |part: &RemainderSum| match part.units {
+            0 => u32::MAX,
+            units => u32::from(part.scale) + Self::DIGITS - digit_count(units).min(Self::DIGITS),
+        };
+        let scale = u32::from(self.scale.max(other.scale)).min(finest(self)).min(finest(other));
+        let aligned = |part: &RemainderSum| match u32::from(part.scale).checked_sub(scale) {
+            _ if part.units == 0 => 0,
+            Some(dropped @ ..=MAX_DIGITS) => divide_rounding(part.units, pow10(dropped)),
+            Some(_) => 0,
+            None => part.units * pow10(scale - u32::from(part.scale)),
+        };
+        self.units = aligned(self) + aligned(other);
+        self.scale = scale as u16;
+        self.has_tiny_term |= other.has_tiny_term;
+        if digit_count(self.units) > Self::DIGITS && self.scale > 0 {
+            self.units = divide_rounding(self.units, 10);
+            self.scale -= 1;
+        }
+    }
+
+    /// The whole sum, given that of what [`RemainderSum::take`] returned.
+    pub fn finish(self, mantissa: i256, scale: u8, is_approximate: bool) -> Result<Numeric> {
+        let shown = || fit(mantissa, scale.into(), is_approximate);
+        if self.scale == 0 || mantissa == i256::ZERO && !self.has_tiny_term {
+            return shown();
+        }
+        let terms = Long { units: BigInt::from_signed_bytes_le(&mantissa.to_le_bytes()), scale: scale.into() };
+        let exact = terms.plus(Long { units: self.units.into(), scale: self.scale.into() });
+        if self.has_tiny_term { exact.fit(QUOTIENT_DIGITS as u32) } else { fit_sum(exact, scale).or_else(|_| shown()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::super::{add, compare, divide, from_int, multiply, subtract, transcendental};
+    use super::*;
+
+    #[test]
+    fn what_exact_arithmetic_makes_equal_compares_equal() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..3000 {
+            let mut amount = || Numeric::new(random.random_range(1..9_999_999), random.random_range(0..5));
+            let [a, b, c] = [(); 3].map(|()| divide(amount(), amount()).unwrap());
+            let weight = amount();
+            let times = |x, y| multiply(x, y).unwrap();
+            let Ok(rate) = multiply(times(a, b), c) else { continue };
+            let Ok(weighted) = multiply(rate, weight) else { continue };
+            for other in [times(a, times(b, c)), divide(weighted, weight).unwrap()] {
+                assert!(compare(rate, other).is_eq() || is_tiny(rate), "{rate:?} {other:?}");
+            }
+            assert_eq!(subtract(times(a, b), times(a, b).shown()).unwrap().mantissa, 0);
+            assert_eq!(Numeric::unpack(rate.pack()), rate);
+        }
+    }
+
+    #[test]
+    fn values_beyond_the_last_place_keep_their_order_and_their_old_hash() {
+        let values = (160..4000).map(|halves| transcendental::exp(Numeric::new(-5 * halves, 1)).unwrap());
+        let values: Vec<_> = values.collect();
+        for pair in values.windows(2) {
+            assert!(compare(pair[0], pair[1]).is_gt() && compare(pair[1], from_int(0)).is_gt(), "{pair:?}");
+            assert!(compare(add(pair[0], pair[1]).unwrap(), pair[0]).is_gt());
+            for value in [pair[0], subtract(pair[1], pair[0]).unwrap(), divide(from_int(-1), from_int(3)).unwrap()] {
+                assert_eq!(Numeric::without_remainder(value.comparable()), value.at_full_scale());
+            }
+        }
+    }
+}
