@@ -18,6 +18,8 @@ pub struct Context {
     pub time_zone: String,
     /// Whether the session's `DateStyle` reads `01/02/2024` as the first of February.
     pub is_day_first: bool,
+    /// Whether `quote_ident` and `%I` quote even a plain name.
+    pub quotes_all_identifiers: bool,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -47,6 +49,7 @@ impl fmt::Debug for dyn Sequences {
 pub(crate) struct Clock {
     pub zone: Zone,
     pub is_day_first: bool,
+    pub quotes_all_identifiers: bool,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub wanted: Wanted,
@@ -59,13 +62,13 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        let &Context { is_day_first, transaction_start, statement_start, .. } = context;
+        let &Context { is_day_first, quotes_all_identifiers, transaction_start, statement_start, .. } = context;
         let system = context.system.clone();
         let sleep = context.sleep.clone();
         let wanted = context.wanted.clone();
         let sequences = context.sequences.clone();
         let rules = context.rules.clone();
-        Ok(Self { zone, is_day_first, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
+        Ok(Self { zone, is_day_first, quotes_all_identifiers, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

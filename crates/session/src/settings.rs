@@ -96,6 +96,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("max_identifier_length", "63", Kind::ReadOnly),
     setting("max_index_keys", "32", Kind::ReadOnly),
     setting("password_encryption", "scram-sha-256", Kind::Only(&["scramsha256"])),
+    setting("quote_all_identifiers", "off", Kind::Bool),
     // There are no policies for it to turn off.
     setting("row_security", "on", Kind::Bool),
     setting("search_path", "\"$user\", public", Kind::Text),

@@ -90,6 +90,8 @@ pub(crate) struct Binder<'a> {
     pub deferred: HashMap<ColumnId, Deferred>,
     /// The SELECT of the innermost EXISTS that is being bound.
     pub only_exists: Option<*const ast::Select>,
+    /// The operand whose field or element is being taken.
+    pub taken_apart: Option<*const ast::Expr>,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
     /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
@@ -153,6 +155,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             deferred: HashMap::new(),
             only_exists: None,
+            taken_apart: None,
             unshared_calls: 0,
             shares_volatile_calls: false,
             subquery_names: HashMap::new(),
@@ -271,7 +274,7 @@ impl<'a> Binder<'a> {
                 }
             }
             Command::Write(write) => self.write(write)?,
-            Command::Refused(error) => return Err(error.clone()),
+            Command::Refused(error) => return Err(self.refuse_row_type(error.clone())),
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);

@@ -65,7 +65,7 @@ pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
-pub use routine::{callee_of, column_types};
+pub use routine::{callee_of, column_types, refuse_row_type};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
     WriteVerb,

@@ -3,13 +3,16 @@
 //! CREATE TABLE AS gives its columns these, and PL/pgSQL the fields of a record. A bound expression cannot tell: a cast
 //! that changes nothing binds to its operand, and a sum has a scale that nobody declared. So a modifier is worked out from
 //! the syntax, as each node is bound, and a query leaves those of its outputs with its columns.
+//!
+//! PostgreSQL fills a new table from a plan, in which constants have been folded. So there a CASE or COALESCE has the
+//! modifier of the branches that are left. That is the *folded* modifier, and a view or a UNION does not see it.
 
 use std::collections::HashMap;
 use std::ptr::from_ref;
 
-use expr::Expr;
+use expr::{Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::Type;
+use model::{Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
@@ -20,10 +23,22 @@ use crate::type_name;
 pub(crate) struct Modifiers {
     /// By the addresses of the nodes. Binding a node overwrites whatever another left at its address.
     of_nodes: HashMap<*const ast::Expr, Modifier>,
+    /// These are only of the nodes and columns that have no other.
+    folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
+    folded_of_columns: HashMap<ColumnId, Modifier>,
     /// That of the first output of the subquery that was bound last.
     pub of_subquery: Option<Modifier>,
     /// That of the field that was last taken from a row.
     pub of_field: Option<Modifier>,
+}
+
+impl Modifiers {
+    pub fn set_folded(&mut self, column: Column, folded: Option<Modifier>) {
+        match folded {
+            Some(folded) => self.folded_of_columns.insert(column.id, folded),
+            None => self.folded_of_columns.remove(&column.id),
+        };
+    }
 }
 
 /// Where several values meet, a modifier is kept only if all have the same.
@@ -45,6 +60,72 @@ impl Binder<'_> {
             Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
             None => self.modifiers.of_nodes.remove(&from_ref(node)),
         };
+        match self.derive_folded_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
+            Some(modifier) => self.modifiers.folded_of_nodes.insert(node, modifier),
+            None => self.modifiers.folded_of_nodes.remove(&from_ref(node)),
+        };
+    }
+
+    pub fn folded_modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
+        self.modifier_of(node).or_else(|| self.modifiers.folded_of_nodes.get(&from_ref(node)).copied())
+    }
+
+    pub fn folded_modifier_of_column(&self, column: Column) -> Option<Modifier> {
+        self.columns.modifier(column).or_else(|| self.modifiers.folded_of_columns.get(&column.id).copied())
+    }
+
+    fn derive_folded_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
+        let mut live = Vec::new();
+        match (node, value) {
+            (ast::Expr::Column(_), Expr::Column(column)) => return self.folded_modifier_of_column(*column),
+            (ast::Expr::Case { branches, otherwise, .. }, Expr::Case { branches: bound, .. })
+                if branches.len() == bound.len() =>
+            {
+                let mut last = otherwise.as_deref();
+                // Most have no modifier to gain, and their conditions need not be computed.
+                branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.folded_modifier_of(it))?;
+                for ((_, then), (condition, _)) in branches.iter().zip(bound) {
+                    match self.folded(condition) {
+                        None => live.push(then),
+                        Some(Value::Bool(true)) => {
+                            last = Some(then);
+                            break;
+                        }
+                        Some(_) => {}
+                    }
+                }
+                live.push(last?);
+            }
+            (ast::Expr::Call(call), Expr::Coalesce(bound)) if call.name == "coalesce" && call.args.len() == bound.len() => {
+                call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
+                for (arg, bound) in call.args.iter().zip(bound) {
+                    let constant = self.folded(bound);
+                    live.extend((constant != Some(Value::Null)).then_some(arg));
+                    if constant.is_some_and(|constant| !constant.is_null()) {
+                        break;
+                    }
+                }
+            }
+            _ => return None,
+        }
+        agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
+    }
+
+    /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
+    fn folded(&self, value: &Expr) -> Option<Value> {
+        let mut is_immutable = !value.is_volatile();
+        value.visit(&mut |part| {
+            is_immutable &= match part {
+                Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => false,
+                Expr::Literal(..) | Expr::Column(_) => true,
+                Expr::Call { args, .. } if args.is_empty() => false,
+                _ => part.children().iter().all(|operand| operand.ty() != Type::TimestampTz),
+            };
+        });
+        match is_immutable.then(|| expr::simplify(value.clone(), self.environment.context()))? {
+            Expr::Literal(constant, _) => Some(constant),
+            _ => None,
+        }
     }
 
     pub fn modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
@@ -96,7 +177,7 @@ impl Binder<'_> {
                 (
                     "current_timestamp" | "localtimestamp" | "localtime",
                     [Node::Literal(ast::Literal::Number(digits))],
-                ) => Some((value.ty(), digits.parse().ok().filter(|digits| *digits < 6))),
+                ) => Some((value.ty(), digits.parse().ok().and_then(type_name::second_digits))),
                 _ => None,
             },
             _ => None,

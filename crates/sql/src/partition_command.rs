@@ -8,6 +8,8 @@ use crate::command::{ConstraintDefinition, CreateTable, DistributedBy, Name};
 pub(crate) enum PartitionCommand {
     CreateTable(CreateTable, PartitionBy),
     CreatePartition(CreatePartition),
+    /// What Greenplum's clauses are to call a table, once it is a partition.
+    Label(Name, String),
     Alter {
         table: Name,
         if_exists: bool,

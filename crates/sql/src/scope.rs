@@ -46,7 +46,7 @@ pub(crate) enum WholeRow {
     Anonymous,
     /// The same, but of the relation's own type.
     OfRelation(ObjectId),
-    /// A function's result, of a relation's type. Aliases name its fields in the statement, but not in its JSON.
+    /// A function's result, of a relation's type. Aliases name its fields only in `(item).field` and `(item).*`.
     OfResult(ObjectId),
     /// A relation whose columns have been given other names, which its own type does not have.
     Renamed,
@@ -186,7 +186,7 @@ pub(crate) enum NotYet {
 }
 
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
-/// recognised elsewhere in its query by its syntax.
+/// recognised elsewhere in its query by its syntax, or failing that by its plan.
 pub(crate) struct WrittenKey {
     pub syntax: ast::Expr,
     /// The copy that was bound first, and its value.

@@ -11,6 +11,7 @@ use crate::refusal::refuse;
 /// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
 pub const ROW_ARRAY_OFFSET: u32 = LAST_ID + 1;
 
+const ALL_SECOND_DIGITS: u8 = 6;
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
 /// PostgreSQL's types that Ledgerline lacks.
@@ -21,15 +22,32 @@ const MISSING: &str = "bit box cidr circle daterange inet int4range int8range js
 /// A type as it was named.
 pub(crate) struct NamedType {
     pub ty: Type,
-    /// For a time: the digits of a second to round to, if fewer than all six.
+    /// For a time: the digits of a second to round to, if they were given.
     pub second_digits: Option<u8>,
 }
 
 impl NamedType {
     fn into_array(self) -> Result<Self> {
-        refuse(self.second_digits.is_some(), "an array of times with a precision")?;
-        Ok(Self { ty: expr::array_type(self.ty)?, ..self })
+        refuse(rounded_digits(self.second_digits).is_some(), "an array of times with a precision")?;
+        Ok(Self { ty: expr::array_type(self.ty)?, second_digits: None })
     }
+}
+
+/// What is kept of a time's precision. Earlier builds keep nothing of one that rounds nothing.
+pub(crate) fn second_digits(written: u64) -> Option<u8> {
+    let digits = Some(written.min(ALL_SECOND_DIGITS.into()) as u8);
+    if version::allows(FormatVersion::V3) { digits } else { rounded_digits(digits) }
+}
+
+/// The digits of a second, if they are fewer than a time has.
+pub(crate) fn rounded_digits(digits: Option<u8>) -> Option<u8> {
+    digits.filter(|digits| *digits < ALL_SECOND_DIGITS)
+}
+
+/// The name of the type, if that is what was not found.
+pub(crate) fn missing_type(error: &SqlError) -> Option<&str> {
+    let name = error.message.strip_prefix("type \"")?.strip_suffix("\" does not exist");
+    name.filter(|_| error.state == SqlState::UNDEFINED_OBJECT)
 }
 
 pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
@@ -76,8 +94,8 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         }
         ("varchar", &[length]) => Type::Varchar(Some(length as u32)),
         ("bpchar", &[length]) => Type::Char(Some(length as u32)),
-        ("time" | "timestamp" | "timestamptz", [_]) => {
-            second_digits = modifiers.first().filter(|digits| **digits < 6).map(|digits| *digits as u8);
+        ("time" | "timestamp" | "timestamptz", &[digits]) => {
+            second_digits = self::second_digits(digits);
             match name {
                 "time" => Type::Time,
                 "timestamp" => Type::Timestamp,

@@ -44,7 +44,7 @@ pub const FUNCTIONS: &[Overload] = &[
         -10_239..=10_239 => ok(format!("{} bytes", spelled(r, 0).unwrap_or_default())),
         bytes => ok(pretty_size(bytes)),
     }),
-    function("quote_ident", &[Text], Text, |r| ok(quote_identifier(r.text(0)))),
+    function("quote_ident", &[Text], Text, |r| ok(quote_as_set(r.call, r.text(0)))),
     function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),
     function("quote_nullable", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))).sees_nulls(),
 ];
@@ -100,7 +100,15 @@ pub fn quote_identifier(name: &str) -> String {
     let is_plain = name.starts_with(|c: char| !c.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { name.to_owned() } else { in_quotes(name) }
+}
+
+fn quote_as_set(call: &super::call::Call, name: &str) -> String {
+    if call.clock.quotes_all_identifiers { in_quotes(name) } else { quote_identifier(name) }
+}
+
+fn in_quotes(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn quote_literal(text: Option<&str>) -> String {
@@ -158,7 +166,7 @@ fn format(r: Row) -> Result<Cell> {
             Some('s') => argument(value_position)?.unwrap_or_default(),
             Some('L') => quote_literal(argument(value_position)?.as_deref()).into(),
             Some('I') => match argument(value_position)? {
-                Some(name) => quote_identifier(&name).into(),
+                Some(name) => quote_as_set(r.call, &name).into(),
                 None => return fail!(NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"),
             },
             Some(other) => return fail!(INVALID_PARAMETER_VALUE, "unrecognized format() type specifier \"{other}\""),

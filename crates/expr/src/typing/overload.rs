@@ -47,6 +47,27 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
 }
 
+/// Writes out the cast by which PostgreSQL gives a `varchar` to whatever takes `text`. Here none is needed.
+pub fn spell_casts_to_text(expr: &mut Expr) {
+    expr.children_mut().into_iter().for_each(spell_casts_to_text);
+    let types: Vec<Type> = expr.children().into_iter().map(Expr::ty).collect();
+    let takes_text: Vec<bool> = match &mut *expr {
+        Expr::Cast { to: Type::Text, explicit, .. } => return *explicit = true,
+        Expr::Compare(..) | Expr::InList(..) => vec![true; types.len()],
+        Expr::Call { name, .. } if name == "nullif" => vec![true; types.len()],
+        Expr::Call { name, .. } if let Ok(overload) = choose(name, &types) => {
+            (0..types.len()).map(|position| overload.parameter(position) == Type::Text).collect()
+        }
+        _ => return,
+    };
+    for (operand, takes_text) in expr.children_mut().into_iter().zip(takes_text) {
+        if takes_text && matches!(operand.ty(), Type::Varchar(_)) {
+            let input = Box::new(std::mem::replace(operand, Expr::TRUE));
+            *operand = Expr::Cast { input, to: Type::Text, explicit: true };
+        }
+    }
+}
+
 /// For one of the binder's own functions, whose result is of whichever type it is asked for.
 pub fn call_as(name: &str, args: Vec<Expr>, ty: Type) -> Result<Expr> {
     match call(name, args)? {

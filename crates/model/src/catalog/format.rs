@@ -47,6 +47,7 @@ crate::formats! {
         0 => Whole,
         1 => Column(0 => column_number: ColumnNumber),
         2 => Constraint(0 => object_id: ObjectId),
+        #[since(V3)] 170 => PartitionLabel,
     }
 
     struct Definition {
@@ -326,7 +327,8 @@ crate::formats! {
         2 => table: ObjectId,
         3 => label: Option<String>,
         4 => checks: Vec<CheckConstraint>,
-        #[since(V2)] 5 => own: Option<OwnColumns>;
+        #[since(V2)] 5 => own: Option<OwnColumns>,
+        #[since(V3)] 170 => skipped_indexes: Vec<String>;
         columns
     }
 

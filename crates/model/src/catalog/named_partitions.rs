@@ -27,15 +27,17 @@ pub struct NamedPartition {
     /// Those that it has besides its table's.
     pub checks: Vec<CheckConstraint>,
     pub own: Option<OwnColumns>,
+    /// It has only the indexes of its table. The names of any others are kept so that those can be dropped.
+    pub skipped_indexes: Vec<String>,
     /// Its table's. They are not stored: the catalog fills them in, and keeps them current.
     pub columns: Arc<[TableColumn]>,
 }
 
 impl PartialEq for NamedPartition {
     fn eq(&self, other: &Self) -> bool {
-        let Self { id, name, table, label, checks, own, columns: _ } = self;
+        let Self { id, name, table, label, checks, own, skipped_indexes, columns: _ } = self;
         (id, name, table, label, checks) == (&other.id, &other.name, &other.table, &other.label, &other.checks)
-            && *own == other.own
+            && (own, skipped_indexes) == (&other.own, &other.skipped_indexes)
     }
 }
 

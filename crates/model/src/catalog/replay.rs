@@ -65,6 +65,7 @@ impl Relation {
                 let partition = Arc::make_mut(partition);
                 strip_checks(&mut partition.checks);
                 partition.own = None;
+                partition.skipped_indexes.clear();
             }
             Relation::View(view) => Arc::make_mut(view).query.keyed_tables.clear(),
             Relation::Sequence(_) => {}

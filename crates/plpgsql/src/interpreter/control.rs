@@ -137,7 +137,7 @@ impl Interpreter<'_> {
         let (content, types) = match kind {
             Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
                 (Err(error), Some(table)) => row(sql::column_types(&*evaluator, table).map_err(|_| error)?),
-                (declared, _) => scalar(declared?),
+                (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(&*evaluator, error))?),
             },
             Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => scalar(
                 *self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?,

@@ -242,6 +242,7 @@ impl Session {
         expr::Context {
             time_zone: self.settings.text("timezone").to_owned(),
             is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
+            quotes_all_identifiers: self.settings.is_on("quote_all_identifiers"),
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()

@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Key, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{Key, NamedPartition, Privileges, QualifiedName, Relation, Table};
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
+use super::derived_name;
 use super::keys::column_numbers;
 use super::reshape::RowChanges;
 use crate::Statement;
@@ -28,8 +29,13 @@ impl Binder<'_> {
         let old = self.table(table)?;
         self.require_owner(old.id)?;
         let numbers = column_numbers(&old, columns)?;
-        if self.catalog.partition(old.id).is_some() {
+        if let Some(partition) = self.catalog.partition(old.id).cloned() {
             crate::refusal::refuse(key.is_some(), "a unique index on a partition by itself")?;
+            let is_taken = |name: &str| self.catalog.is_name_taken(&old.name.sibling(name));
+            let name = name.map_or_else(|| derived_name(&old.name.name, columns, "idx", is_taken), str::to_owned);
+            if version::allows(FormatVersion::V3) && !partition.skipped_indexes.contains(&name) {
+                self.change_skipped_indexes(partition, |names| names.push(name))?;
+            }
             self.notice(
                 SqlState::SUCCESSFUL_COMPLETION,
                 "a partition has the indexes of its table, skipping".to_owned(),
@@ -48,6 +54,17 @@ impl Binder<'_> {
         let mut new = Table::clone(&old);
         self.add_index(&mut new, name, numbers, key)?;
         self.reshape("CREATE INDEX", old, new, &RowChanges::default(), false)
+    }
+
+    fn change_skipped_indexes(&mut self, old: Arc<NamedPartition>, change: impl FnOnce(&mut Vec<String>)) -> Result<()> {
+        let mut new = NamedPartition::clone(&old);
+        change(&mut new.skipped_indexes);
+        self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))
+    }
+
+    fn partition_that_skipped(&self, index: &QualifiedName) -> Option<Arc<NamedPartition>> {
+        let mut partitions = self.catalog.relations().filter_map(Relation::as_partition);
+        partitions.find(|it| it.name.schema == index.schema && it.skipped_indexes.contains(&index.name)).cloned()
     }
 
     pub fn cluster(&mut self, table: Option<&[String]>, index: Option<&str>) -> Result<Statement> {
@@ -90,6 +107,13 @@ impl Binder<'_> {
     pub fn drop_indexes(&mut self, names: &[Name], if_exists: bool) -> Result<Statement> {
         for name in names {
             let found: Option<QualifiedName> = self.candidates(name)?.find(|name| self.catalog.is_name_taken(name));
+            if found.is_none()
+                && let Some(partition) = { self.candidates(name)?.find_map(|name| self.partition_that_skipped(&name)) }
+            {
+                self.require_owner(partition.id)?;
+                self.change_skipped_indexes(partition, |names| names.retain(|own| Some(own) != name.last()))?;
+                continue;
+            }
             let Some(found) = found else {
                 let message = format!("index \"{}\" does not exist", name[name.len() - 1]);
                 self.skip_or_fail(if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message))?;

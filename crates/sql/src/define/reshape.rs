@@ -38,7 +38,8 @@ pub(super) fn is_stored_alike(old: &TableColumn, new: &TableColumn) -> bool {
         }
         _ => old.ty == new.ty,
     };
-    is_widened && new.second_digits.unwrap_or(u8::MAX) >= old.second_digits.unwrap_or(u8::MAX)
+    let digits = |column: &TableColumn| crate::type_name::rounded_digits(column.second_digits).unwrap_or(u8::MAX);
+    is_widened && digits(new) >= digits(old)
 }
 
 /// If nobody has said how a table is to be distributed, a new key may, unless an older key would lose by that.

@@ -123,6 +123,9 @@ impl Binder<'_> {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
+                for column in rows.outputs.iter().filter_map(|(_, output)| output.as_column()).filter(|_| *with_data) {
+                    self.columns.set_modifier(column, self.folded_modifier_of_column(column));
+                }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
                     statement => Ok(statement),
@@ -193,15 +196,21 @@ impl Binder<'_> {
         let mut table = Self::empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
         table.segments = self.environment.new_table_segments();
         let mut constraints = Vec::new();
+        let mut defaults = Vec::new();
         for element in elements {
             match element {
                 TableElement::Column(column) => {
-                    self.add_column(&mut table, column)?;
+                    defaults.extend(column.default.as_ref().map(|default| (table.columns.len(), default)));
+                    self.add_column_with(&mut table, column, None)?;
                     constraints.extend(&column.constraints);
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
                 TableElement::Like(model, including) => self.add_like(&mut table, model, *including)?,
             }
+        }
+        // A default may name the sequence of any column.
+        for (position, default) in defaults {
+            table.columns[position].default = self.define_default(&table.columns[position], Some(default))?;
         }
         if table.columns.is_empty() {
             return Err(SqlError::unsupported("a table without columns"));
@@ -252,8 +261,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, ref sequence, constraints: _ } =
-            definition;
+        self.add_column_with(table, definition, definition.default.as_ref())
+    }
+
+    fn add_column_with(&mut self, table: &mut Table, definition: &ColumnDefinition, default: Option<&crate::ast::Expr>) -> Result<()> {
+        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref sequence, .. } = definition;
         check_column_type(ty)?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
@@ -265,7 +277,7 @@ impl Binder<'_> {
         let number = table.next_column;
         let name = name.clone();
         let mut column = TableColumn { number, name, ty, second_digits, not_null, default: None, missing: Value::Null };
-        column.default = self.define_default(&column, default.as_ref())?;
+        column.default = self.define_default(&column, default)?;
         table.columns.push(column);
         table.next_column = number.next();
         sequence.as_ref().map_or(Ok(()), |sequence| self.add_sequence(table, table.columns.len() - 1, sequence))

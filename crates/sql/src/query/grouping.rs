@@ -56,6 +56,8 @@ pub(super) struct Grouped {
     /// The targets that are keys, with what stands for each.
     pub key_targets: Vec<(usize, Expr)>,
     has_several_sets: bool,
+    /// Whether a key casts a `varchar` to `text`. Only then does it matter where else that is done.
+    casts_to_text: bool,
     /// What stands for each key, and for each call of `GROUPING()`.
     replacements: Vec<(Expr, Expr)>,
     lost: HashSet<ColumnId>,
@@ -113,6 +115,44 @@ impl Binder<'_> {
             }
             _ => value,
         }
+    }
+
+    /// Finds the copies of keys with subqueries that are spelled in another way, and makes them the keys themselves.
+    pub(super) fn recognize_keys<'e>(&self, group_by: &GroupBy, exprs: impl IntoIterator<Item = &'e mut Expr>) {
+        let keys: Vec<_> = group_by.exprs().filter(|key| self.has_deferred(key)).collect();
+        if keys.is_empty() {
+            return;
+        }
+        for expr in exprs {
+            expr.replace(&mut |part| keys.iter().find(|key| self.means_the_same(key, part)).map(|&key| key.clone()));
+        }
+    }
+
+    /// Whether they differ only in which of equal subqueries they use.
+    fn means_the_same(&self, key: &Expr, other: &Expr) -> bool {
+        if key.ty() != other.ty() || std::mem::discriminant(key) != std::mem::discriminant(other) {
+            return false;
+        }
+        let pairs: Vec<_> = self.deferred_in(other).into_iter().zip(self.deferred_in(key)).collect();
+        let mut renamed = other.clone();
+        renamed.replace(&mut |part| pairs.iter().find(|(own, _)| own == part).map(|(_, of_key)| of_key.clone()));
+        renamed == *key && pairs.iter().all(|(own, of_key)| own == of_key || self.are_equal_subqueries(own, of_key))
+    }
+
+    fn are_equal_subqueries(&self, a: &Expr, b: &Expr) -> bool {
+        // Numbered afresh from the same start, equal plans get equal columns.
+        let renumbered = |value: &Expr| {
+            let Deferred::Subquery { kind, plan } = self.deferred.get(&value.as_column()?.id)? else { return None };
+            let joined = Logical::unit().join(kind.clone(), Logical::clone(plan), Expr::TRUE);
+            let (mut copy, _) = joined.duplicate(&mut self.columns.clone());
+            copy.visit_mut(&mut |node| {
+                if let Logical::Scan(scan) = node {
+                    scan.alias.clear();
+                }
+            });
+            Some(copy)
+        };
+        renumbered(a).is_some_and(|a| Some(a) == renumbered(b))
     }
 
     fn is_input_column(&mut self, item: &ast::Expr) -> bool {
@@ -302,7 +342,11 @@ impl Binder<'_> {
                 replacements.push((form, value));
             }
         }
-        Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, replacements, lost }))
+        let casts_to_text = keys.iter().any(casts_to_text);
+        if casts_to_text {
+            replacements.iter_mut().for_each(|(form, _)| expr::spell_casts_to_text(form));
+        }
+        Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, casts_to_text, replacements, lost }))
     }
 
     /// The other columns that are used of each table whose primary key is in every grouping set.
@@ -412,6 +456,9 @@ impl Binder<'_> {
         let replacement =
             |part: &Expr| grouped.replacements.iter().find(|(key, _)| key == part).map(|(_, new)| new.clone());
         for expr in exprs {
+            if grouped.casts_to_text {
+                expr::spell_casts_to_text(expr);
+            }
             // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
             expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..))));
             if self.recorder.is_some() {
@@ -464,6 +511,14 @@ impl Binder<'_> {
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())
     }
+}
+
+fn casts_to_text(key: &Expr) -> bool {
+    let mut is_found = false;
+    key.visit(&mut |part| {
+        is_found |= matches!(part, Expr::Cast { input, to: Type::Text, .. } if matches!(input.ty(), Type::Varchar(_)));
+    });
+    is_found
 }
 
 /// What an operator may have made of a key. It may add by itself the cast that the key spells out, take a `varchar`

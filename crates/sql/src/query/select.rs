@@ -20,6 +20,8 @@ use crate::syntax::{ast, syntax_error};
 const MAX_OUTPUTS: usize = 1664;
 
 type Outputs = Vec<(String, Expr)>;
+/// That of an output as it is written, and once its constants have been folded.
+type BothModifiers = (Option<Modifier>, Option<Modifier>);
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
@@ -47,7 +49,7 @@ impl Binder<'_> {
                 sources,
                 aggregates,
                 direct_arguments,
-                groupings,
+                mut groupings,
                 merged_columns,
                 mut windows,
                 mut sets,
@@ -69,6 +71,10 @@ impl Binder<'_> {
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();
+                let later = (targets.exprs.iter_mut().chain(&mut having))
+                    .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
+                    .chain(groupings.iter_mut().flat_map(|(_, args)| args));
+                binder.recognize_keys(&group_by, later);
                 // As in PostgreSQL, a set that rows are grouped by is expanded before they are.
                 let in_keys = binder.take_sets_of(group_by.exprs(), &mut sets);
                 plan = binder.plan_nested_sets(plan, in_keys)?;
@@ -96,8 +102,11 @@ impl Binder<'_> {
             }
             let rows = binder.deliver(plan, targets, ordering)?;
             // An output may be a column of FROM, of which nothing else can be seen from here on.
-            for ((_, output), modifier) in rows.outputs.iter().zip(modifiers) {
-                output.as_column().inspect(|column| binder.columns.set_modifier(*column, modifier));
+            for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
+                if let Some(column) = output.as_column() {
+                    binder.columns.set_modifier(column, modifier);
+                    binder.modifiers.set_folded(column, folded);
+                }
             }
             Ok(rows)
         })
@@ -123,7 +132,7 @@ impl Binder<'_> {
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
     pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
         let (mut outputs, modifiers) = self.select_list(items)?;
-        for ((name, output), modifier) in outputs.iter_mut().zip(modifiers) {
+        for ((name, output), (modifier, _)) in outputs.iter_mut().zip(modifiers) {
             if self.modifier_of_column(output) != modifier {
                 let column = self.column_for(name.clone(), output);
                 self.columns.set_modifier(column, modifier);
@@ -134,7 +143,7 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Option<Modifier>>)> {
+    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {
@@ -142,21 +151,21 @@ impl Binder<'_> {
                 let fields = self.wildcard(item, qualifier)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
-                    Expr::Column(column) => self.columns.modifier(*column),
-                    _ => self.modifier_of_variable(record?, field),
+                    Expr::Column(column) => (self.columns.modifier(*column), self.folded_modifier_of_column(*column)),
+                    _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None),
                 }));
                 outputs.extend(fields);
             } else if is_expansion(item) {
                 for (name, value, modifier) in self.expansion(item)? {
                     outputs.push((name, value));
-                    modifiers.push(modifier);
+                    modifiers.push((modifier, None));
                 }
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
                 outputs.push((name, bound));
-                modifiers.push(self.modifier_of(item));
+                modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");

@@ -67,6 +67,11 @@ pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Ve
     Ok(relation.own_columns().iter().map(declared).collect())
 }
 
+/// Turns the error for an unknown type into a refusal, if it is a relation's row type.
+pub fn refuse_row_type(environment: &dyn Environment, error: SqlError) -> SqlError {
+    Binder::new(environment, Parameters::Values(&[])).refuse_row_type(error)
+}
+
 /// A column has an empty name if it is to be named after the function.
 pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type>) -> Result<Callee> {
     let is_row = routine.is_procedure || routine.outputs().count() > 1;

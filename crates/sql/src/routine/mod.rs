@@ -11,7 +11,7 @@ mod once;
 
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{callee_of, column_types};
+pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::Returns;
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;

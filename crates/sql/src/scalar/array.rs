@@ -60,7 +60,10 @@ impl Binder<'_> {
 
     /// `t.a[1]`, `(record).field` and the like.
     pub(super) fn access(&mut self, root: &ast::Expr, mut path: &[ast::Access]) -> Result<Expr> {
-        let mut value = self.scalar(root)?;
+        self.taken_apart = Some(root);
+        let value = self.scalar(root);
+        self.taken_apart = None;
+        let mut value = value?;
         while let Some(step) = path.split_off_first() {
             let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
             value = match step {

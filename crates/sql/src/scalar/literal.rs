@@ -98,6 +98,6 @@ fn interval_with_fields(text: &str, mask: i32) -> Result<Expr> {
 }
 
 pub(crate) fn round_time(time: Expr, digits: Option<u8>) -> Result<Expr> {
-    let Some(digits) = digits else { return Ok(time) };
+    let Some(digits) = type_name::rounded_digits(digits) else { return Ok(time) };
     expr::call("(round_seconds)", vec![time, Expr::Literal(Value::Int(digits.into()), Type::Int4)])
 }

@@ -12,7 +12,7 @@ use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::{Presence, Shape, WholeRow};
 use crate::syntax::ast;
-use crate::type_name::ROW_ARRAY_OFFSET;
+use crate::type_name::{ROW_ARRAY_OFFSET, missing_type};
 
 /// Each level of records and arrays doubles the quotes in a value's text.
 const MAX_DEPTH: usize = 5;
@@ -92,14 +92,16 @@ impl Binder<'_> {
         if source.row == WholeRow::Scalar {
             return Ok(source.fields[0].column.into());
         }
-        let fields = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
+        let mut fields: Vec<_> = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
+        if let WholeRow::OfResult(id) = source.row
+            && self.taken_apart != Some(std::ptr::from_ref(node))
+        {
+            let columns = self.catalog.row_columns(id)?;
+            fields.iter_mut().zip(columns.iter()).for_each(|((name, _), column)| name.clone_from(&column.name));
+        }
         refuse(source.row == WholeRow::Renamed, "a whole row of a table whose columns are given aliases")?;
         let relation = if let WholeRow::OfRelation(id) | WholeRow::OfResult(id) = source.row { Some(id) } else { None };
-        let mut record = self.record_of(fields, relation)?;
-        if let (WholeRow::OfResult(id), Expr::Call { args, .. }) = (source.row, &mut record) {
-            let columns = self.catalog.row_columns(id)?;
-            args[0] = expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained())));
-        }
+        let record = self.record_of(fields, relation)?;
         if source.outer_joins == 0 {
             return Ok(record);
         }
@@ -175,6 +177,15 @@ impl Binder<'_> {
                 Expr::Cast { input: Box::new(value), to: model.ty(), explicit: true }
             }
             _ => value,
+        }
+    }
+
+    /// Most names of types are resolved without the catalog, so a relation's row type is taken for a mistake.
+    pub fn refuse_row_type(&self, error: SqlError) -> SqlError {
+        let name = missing_type(&error).map(|name| name.split('.').map(str::to_owned).collect_vec());
+        match name.and_then(|name| self.find_relation(&name).ok()?) {
+            Some(relation) => SqlError::unsupported(format!("the row type of \"{}\" in this place", relation.name().name)),
+            None => error,
         }
     }
 

@@ -34,6 +34,10 @@ pub(super) fn alter_table(text: &Text) -> Option<Result<Command>> {
     let if_exists = reader.eat("if exists");
     reader.eat("only");
     let table = reader.name().ok()?;
+    if reader.eat("set partition") {
+        let label = reader.identifier().and_then(|label| reader.expect_end().map(|_| label));
+        return Some(label.map(|label| Command::Partition(Box::new(PartitionCommand::Label(table, label)))));
+    }
     let has_verb = ["add", "alter", "drop", "exchange", "rename", "split", "truncate"].iter().any(|it| reader.sees(it));
     let has_noun = ["partition", "default partition"].iter().any(|it| text.has_words(reader.position + 1, it));
     let is_column = ["drop partition cascade", "drop partition restrict"].iter().any(|it| reader.sees(it));

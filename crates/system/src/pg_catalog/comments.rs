@@ -57,6 +57,7 @@ impl Address {
             Subject::Object(id, Part::Whole) if snapshot.catalog.get(id).is_some() => whole(&PG_CLASS, id),
             Subject::Object(id, Part::Whole) if snapshot.catalog.routine(id).is_some() => whole(&PG_PROC, id),
             Subject::Object(id, Part::Whole) => whole(&PG_NAMESPACE, id),
+            Subject::Object(id, Part::PartitionLabel) => whole(&PG_CLASS, id),
         }
     }
 }
@@ -67,7 +68,8 @@ fn is_shared(subject: Subject) -> bool {
 }
 
 fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address, &str)> {
-    let comments = snapshot.catalog.comments().filter(move |(subject, _)| is_shared(*subject) == shared);
+    let comments = snapshot.catalog.comments().filter(|(it, _)| !matches!(it, Subject::Object(_, Part::PartitionLabel)));
+    let comments = comments.filter(move |(subject, _)| is_shared(*subject) == shared);
     comments.map(|(subject, text)| (Address::of(subject, snapshot), text))
 }
 

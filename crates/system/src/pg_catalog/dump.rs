@@ -1,7 +1,7 @@
 //! What `pg_dump` asks for and few others do.
 
 use expr::{Coercion, Expr};
-use model::catalog::{Grants, ObjectClass, Relation};
+use model::catalog::{Grants, ObjectClass, Part, Relation, Subject};
 use model::oids::TYPES;
 use model::{Result, RoleId, SqlError, Type, Value};
 
@@ -13,7 +13,8 @@ use crate::{Args, Module, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
 
-/// A table's security labels are its DISTRIBUTED and SUBPARTITION BY clauses. That is how a dump comes to have them.
+/// A table's security labels are its DISTRIBUTED and SUBPARTITION BY clauses, and its name as a partition.
+/// That is how a dump comes to have them.
 const PROVIDER: &str = "ledgerline";
 const FIRST_CAST: usize = 10_000;
 
@@ -27,7 +28,10 @@ fn labels(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, String)> {
     snapshot.catalog.relations().flat_map(|relation| {
         let root = snapshot.catalog.root_table(relation.id()).filter(|root| root.external.is_none());
         let levels = relation.as_table().and_then(|table| subpartition_clauses(snapshot, table));
-        root.map(|root| distributed_by(root)).into_iter().chain(levels).map(move |label| (relation, label))
+        let name = relation.as_partition().and_then(|partition| partition.label.as_deref());
+        let name = name.or(snapshot.catalog.comment(Subject::Object(relation.id(), Part::PartitionLabel)));
+        let name = name.map(|name| format!("PARTITION {}", expr::quote_identifier(name)));
+        root.map(|root| distributed_by(root)).into_iter().chain(levels).chain(name).map(move |label| (relation, label))
     })
 }
 

@@ -31,3 +31,21 @@ SELECT customer, start_of(customer % 4), (SELECT start_of(customer % 4)) FROM sa
 SELECT DISTINCT ON (start_of(customer)) amount FROM sale ORDER BY start_of(customer) DESC, amount;
 SELECT DISTINCT ON ((SELECT customer % 2)) amount FROM sale ORDER BY (SELECT customer % 2), amount DESC;
 SELECT DISTINCT ON ((SELECT max(id) FROM customer WHERE id <= customer)) amount FROM sale ORDER BY (SELECT max(id) FROM customer WHERE id <= customer), amount;
+
+-- A `varchar` that is taken as text is the key that casts it, and a bare one is not.
+CREATE TABLE carrier (id int PRIMARY KEY, name varchar(10), code varchar(4));
+INSERT INTO carrier VALUES (1, 'North', 'n'), (2, 'South', 's');
+SELECT id, name, lower(name), name || '!', name = 'North', name IN ('North', 'x'), name LIKE 'N%', concat(name, '.'), nullif(name, 'South'),
+    coalesce(name, 'all'), length(name) + length(code), name < code, count(*) FROM carrier GROUP BY id, ROLLUP (name::text);
+SELECT name, upper(name), name::text FROM carrier GROUP BY name, ROLLUP (name::text);
+SELECT id, lower(name), upper(name) FROM carrier GROUP BY id, ROLLUP (lower(name::text));
+SELECT id, lower(name::text), max(upper(name)) FROM carrier GROUP BY id, ROLLUP (name::text) HAVING name <> 'South';
+SELECT lower(name), count(*) FROM carrier GROUP BY lower(name::text);
+
+-- A key with a subquery may be spelled in another way.
+SELECT c.id + (SELECT 1) FROM carrier c GROUP BY id + (SELECT 1);
+SELECT (SELECT o.name FROM carrier o WHERE o.id = c.id % 2 + 1), count(*) FROM carrier c
+    GROUP BY (SELECT name FROM carrier o WHERE id = c.id % 2 + 1) HAVING (SELECT o.name FROM carrier o WHERE id = c.id % 2 + 1) > 'O';
+SELECT length(c.name) IN (SELECT id + 3 FROM carrier), grouping(length(c.name) IN (SELECT id + 3 FROM carrier)), (SELECT 1), sum(id + (SELECT 1))
+    FROM carrier c GROUP BY ROLLUP (length(name) IN (SELECT carrier.id + 3 FROM carrier));
+SELECT length(c.name) + (SELECT 1) FROM carrier c GROUP BY length(name) + (SELECT 2);

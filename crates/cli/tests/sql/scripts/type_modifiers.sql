@@ -38,3 +38,18 @@ CREATE TABLE made_returning AS WITH changed AS (
 ) SELECT * FROM changed;
 SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
 WHERE (relname LIKE 'made\_%' OR relname = 'plain') AND attnum > 0 AND pg_table_is_visible(c.oid) ORDER BY 1, attnum;
+
+-- A new table takes the modifier of the branches that are left once constants have been folded. A UNION and a view do not.
+CREATE TABLE fare (n numeric(10, 2), v varchar(3), at timestamp(6), clock time(6), later timestamptz(7));
+CREATE TABLE folded AS SELECT CASE WHEN true THEN n ELSE 0 END AS a, coalesce(n, NULL) AS b, CASE WHEN 1 = 2 THEN 0 ELSE n END AS c,
+    CASE 'x' WHEN 'y' THEN '' WHEN 'x' THEN v END AS d, CASE WHEN n > 0 THEN n WHEN false THEN 0 ELSE n END AS e, coalesce(NULL, 1.5::numeric(3, 1), n) AS f,
+    CASE WHEN now() > '2000-01-01' THEN n ELSE 0 END AS g, coalesce(n, 0) AS h, coalesce(coalesce(NULL, n), n) AS i,
+    at, clock, later, current_timestamp(6) AS j, now()::timestamp(6) AS k FROM fare;
+CREATE TABLE folded_within AS SELECT *, b AS again FROM (SELECT coalesce(n, NULL) AS b FROM fare) s;
+CREATE TABLE folded_union AS SELECT coalesce(n, NULL) AS b FROM fare UNION ALL SELECT n FROM fare;
+CREATE TABLE folded_empty AS SELECT coalesce(n, NULL) AS b FROM fare WITH NO DATA;
+CREATE VIEW folded_view AS SELECT coalesce(n, NULL) AS b, at FROM fare;
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    WHERE relname LIKE 'folded%' AND pg_table_is_visible(c.oid) AND attnum > 0 ORDER BY 1, 2;
+INSERT INTO folded (a, b, c, g, at) VALUES (1.239, 1.239, 1.239, 1.239, '2024-01-01 00:00:00.1234567');
+SELECT a, b, c, g, at FROM folded;

@@ -10,6 +10,7 @@ use model::catalog::{
     Branch, CatalogChange, CheckConstraint, Definition, Distribution, ForeignKey, Index, NamedPartition, OwnColumns,
     Part, Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::create::check_same_lifetime;
@@ -19,6 +20,7 @@ use crate::Assertion;
 use crate::binder::Binder;
 use crate::partition_command::WrittenBounds;
 use crate::refusal::refuse;
+use crate::type_name::rounded_digits;
 
 /// A table that is to become a partition.
 struct Incoming {
@@ -81,14 +83,30 @@ impl Binder<'_> {
             edit.change.partitions.push(parent.leaf(table.id, bounds, storage(self, own.partitions[0].storage)));
         }
         let within = self.catalog.descendants(table.id);
+        let label = self.catalog.comment(Subject::Object(table.id, Part::PartitionLabel)).map(str::to_owned);
+        let unkeyed = table.indexes.iter().filter(|index| index.key.is_none() && version::allows(FormatVersion::V3));
         let named = NamedPartition {
+            skipped_indexes: unkeyed.map(|index| index.name.clone()).collect(),
             checks: incoming.own_checks(&self.checks_of(parent.id())),
             own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
-            ..parent.named(table.id, table.name.clone(), None)
+            ..parent.named(table.id, table.name.clone(), label)
         };
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
         self.hand_partitions(&within, table, &parent.root, |number| incoming.numbers[&number])?;
         self.take_in(&incoming, table.id, edit)
+    }
+
+    /// A dump gives the label before it attaches the table.
+    pub(super) fn label_partition(&mut self, id: ObjectId, label: &str) -> Result<()> {
+        if let Some(old) = self.catalog.partition(id).cloned() {
+            let new = NamedPartition { label: Some(label.to_owned()), ..NamedPartition::clone(&old) };
+            return self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)));
+        }
+        if !version::allows(FormatVersion::V3) {
+            self.notice(SqlState::SUCCESSFUL_COMPLETION, "this label needs a later cluster version, skipping".to_owned());
+            return Ok(());
+        }
+        self.change(CatalogChange::Comment(Subject::Object(id, Part::PartitionLabel), Some(label.into())))
     }
 
     pub(super) fn detach_partition(&mut self, parent: &Parent, name: &[String], edit: &mut Edit) -> Result<()> {
@@ -335,7 +353,8 @@ fn matching_columns(table: &Table, root: &Table) -> Result<HashMap<ColumnNumber,
         let Some(own) = table.columns.iter().find(|own| own.name == *name) else {
             return mismatch(format!("child table is missing column \"{name}\""));
         };
-        if (own.ty, own.second_digits) != (column.ty, column.second_digits) {
+        // An earlier build stored `timestamp(6)` as `timestamp`.
+        if (own.ty, rounded_digits(own.second_digits)) != (column.ty, rounded_digits(column.second_digits)) {
             return mismatch(format!("child table \"{own_name}\" has different type for column \"{name}\""));
         }
         if column.not_null && !own.not_null {

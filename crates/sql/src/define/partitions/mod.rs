@@ -93,7 +93,7 @@ impl Parent {
     /// The name for a child.
     fn named(&self, id: ObjectId, name: QualifiedName, label: Option<String>) -> NamedPartition {
         let own = self.own.clone();
-        NamedPartition { id, name, table: self.root.id, label, checks: Vec::new(), own, columns: Arc::default() }
+        NamedPartition { id, name, table: self.root.id, label, checks: Vec::new(), own, skipped_indexes: Vec::new(), columns: Arc::default() }
     }
 
     fn leaf(&self, id: ObjectId, bounds: Bounds, storage: StorageId) -> Partition {
@@ -123,6 +123,12 @@ impl Binder<'_> {
         let (table, if_exists, path, action) = match command {
             PartitionCommand::CreateTable(create, by) => return self.create_partitioned_table(create, by),
             PartitionCommand::CreatePartition(create) => return self.create_partition(create),
+            PartitionCommand::Label(table, label) => {
+                let id = self.table(table)?.id;
+                self.require_owner(id)?;
+                self.label_partition(id, label)?;
+                return Ok(self.defined("ALTER TABLE"));
+            }
             PartitionCommand::Alter { table, if_exists, path, action } => (table, *if_exists, path, action),
         };
         if self.find_relation(table)?.is_none() {
