@@ -68,7 +68,18 @@ impl Clock {
         let wanted = context.wanted.clone();
         let sequences = context.sequences.clone();
         let rules = context.rules.clone();
-        Ok(Self { zone, is_day_first, quotes_all_identifiers, rules, transaction_start, statement_start, system, sleep, wanted, sequences })
+        Ok(Self {
+            zone,
+            is_day_first,
+            quotes_all_identifiers,
+            rules,
+            transaction_start,
+            statement_start,
+            system,
+            sleep,
+            wanted,
+            sequences,
+        })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

@@ -71,8 +71,9 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, spell_casts_to_text, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, unify,
+    Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
+    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
+    spell_casts_to_text, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

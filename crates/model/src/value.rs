@@ -7,8 +7,8 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::*;
 
-use crate::{Layout, Type};
 use crate::dictionary::TextDictionary;
+use crate::{Layout, Type};
 
 /// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -98,7 +98,8 @@ impl Numeric {
     /// The header, and above it the guard digits, as a file holds them. Earlier builds read only the low byte.
     #[inline]
     pub fn stored_header(self) -> i64 {
-        let Remainder { units, places } = if self.remainder.is_whole_value() { Remainder::NONE } else { self.remainder };
+        let Remainder { units, places } =
+            if self.remainder.is_whole_value() { Remainder::NONE } else { self.remainder };
         units << 12 | i64::from(places) << 8 | i64::from(self.header())
     }
 
@@ -136,10 +137,14 @@ impl Numeric {
         }
     }
 
-    /// From [`Numeric::comparable`] to [`Numeric::at_full_scale`], which is what every build hashes.
-    pub fn without_remainder(key: i256) -> i256 {
+    /// What to hash for a [`Numeric::comparable`] key. Keys that differ do so here too. Unless a remainder counts, it is
+    /// [`Numeric::at_full_scale`], which is what earlier builds hash.
+    pub fn hashed_form(key: i256) -> i256 {
+        const BEYOND_ALL_VALUES: i256 = i256::from_parts(0, 1 << 126);
+        let units = key >> Self::REMAINDER_BITS;
         match key.wrapping_abs() < Self::TINY_KEYS {
-            true => key.wrapping_add(i256::ONE << (Self::REMAINDER_BITS - 1)) >> Self::REMAINDER_BITS,
+            true if units << Self::REMAINDER_BITS == key => units,
+            true => key.wrapping_add(BEYOND_ALL_VALUES),
             false if key.is_negative() => key.wrapping_add(Self::TINY_KEYS),
             false => key.wrapping_sub(Self::TINY_KEYS),
         }

@@ -490,10 +490,22 @@ impl<'a> Binder<'a> {
                 self.record_evaluation(expr)?;
                 let mut expr = expr.clone();
                 self.prepared_literals.read(&mut expr)?;
-                expr::evaluate_constant(&expr, self.environment.context()).map(Some)
+                self.evaluate_constant(expr).map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    /// A `regclass` literal may name a relation that this statement has made, which the session does not yet know.
+    pub fn evaluate_constant(&self, mut expr: Expr) -> Result<Value> {
+        expr.replace(&mut |part| {
+            let Expr::Cast { input, to: to @ Type::Reg(model::Registry::Class), .. } = part else { return None };
+            let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
+            let relation = self.find_relation(&crate::syntax::parse_name(text).ok()?).ok()??;
+            let is_new = self.environment.catalog().get(relation.id()).is_none();
+            is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
+        });
+        expr::evaluate_constant(&expr, self.environment.context())
     }
 
     /// Binds an expression that may use the rows of outer queries, but not those of its own. As in PostgreSQL, an

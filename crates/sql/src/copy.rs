@@ -95,7 +95,9 @@ fn loaded_partitions(table: &Table, loaded: &[usize]) -> Option<Box<LoadedPartit
     let partitioning = Some(&table.partitioning).filter(|it| it.is_declared())?;
     let position = |key: &_| {
         let mut columns = loaded.iter().map(|&position| &table.columns[position]);
-        columns.position(|column| column.number == *key && crate::type_name::rounded_digits(column.second_digits).is_none())
+        columns.position(|column| {
+            column.number == *key && crate::type_name::rounded_digits(column.second_digits).is_none()
+        })
     };
     let key = partitioning.key_columns().iter().map(position).collect::<Option<Vec<_>>>()?;
     (!key.is_empty()).then(|| Box::new(LoadedPartitions { partitioning: partitioning.clone(), key }))

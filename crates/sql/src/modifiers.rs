@@ -96,7 +96,9 @@ impl Binder<'_> {
                 }
                 live.push(last?);
             }
-            (ast::Expr::Call(call), Expr::Coalesce(bound)) if call.name == "coalesce" && call.args.len() == bound.len() => {
+            (ast::Expr::Call(call), Expr::Coalesce(bound))
+                if call.name == "coalesce" && call.args.len() == bound.len() =>
+            {
                 call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
                 for (arg, bound) in call.args.iter().zip(bound) {
                     let constant = self.folded(bound);

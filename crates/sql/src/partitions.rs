@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use expr::{Column, Expr};
 use model::catalog::{Bounds, Table};
-use model::{ColumnNumber, LockMode, Result, Rule, SqlError, SqlState};
+use model::{ColumnNumber, LockMode, ObjectId, Result, Rule, SqlError, SqlState, Type, Value};
 use plan::logical::{Check, JoinKind, Logical, ScanColumn};
 use plan::partitions::{is_in_partition, negated, prune};
 
@@ -18,6 +18,15 @@ const MOST_LOCKED_PARTITIONS: usize = 100;
 /// Finds the value of each of a table's columns in a row of them all.
 pub(crate) fn by_number<'a>(table: &'a Table, values: &'a [Column]) -> impl Fn(ColumnNumber) -> Column + 'a {
     |number| values[table.columns.iter().position(|column| column.number == number).expect("keys are never dropped")]
+}
+
+/// The `tableoid` of a row that the table takes.
+pub(crate) fn holder_of(table: &Table, values: &[Column]) -> Result<Expr> {
+    let oid = |id: ObjectId| Expr::Literal(Value::Int(id.0.into()), Type::Oid);
+    let leaves = table.partitioning.partitions.iter().filter_map(|leaf| leaf.id).filter(|id| *id != table.id);
+    let branch = |id| Ok((is_in_partition(&table.partitioning, id, &by_number(table, values))?, oid(id)));
+    let branches = leaves.map(branch).collect::<Result<Vec<_>>>()?;
+    Ok(if branches.is_empty() { oid(table.id) } else { Expr::Case { branches, otherwise: Box::new(oid(table.id)) } })
 }
 
 impl Binder<'_> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
+use model::version::{self, FormatVersion};
 use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -202,7 +203,11 @@ impl Binder<'_> {
         }
         columns.push((segment_id, ScanColumn::SegmentId));
         let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
-        if table.partitioning.is_declared() || self.catalog.partition(table.id).is_some() {
+        // An earlier build could not read a view that names the `tableoid` of any other table.
+        if table.partitioning.is_declared()
+            || self.catalog.partition(table.id).is_some()
+            || version::allows(FormatVersion::V3)
+        {
             let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
             columns.push((column, ScanColumn::PartitionId));
             hidden.push(Field { name: "tableoid".to_owned(), column });

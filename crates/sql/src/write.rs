@@ -18,6 +18,7 @@ use plan::{RowOrder, WindowFunction};
 use crate::binder::Binder;
 use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
+use crate::partitions::holder_of;
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
 use crate::scalar::{coerce_or, is_expansion, is_null, not, round_time};
@@ -218,7 +219,16 @@ impl Binder<'_> {
                 // The table's own constraints have read the new row.
                 binder.usage.columns.clear();
                 let relied_on = binder.relied_on.len();
+                let table_id = binder.columns.add("tableoid", Type::Oid);
+                let hidden = &mut binder.level().sources[0].hidden;
+                hidden.retain(|field| field.name != "tableoid");
+                hidden.push(Field { name: "tableoid".to_owned(), column: table_id });
                 let mut outputs = binder.in_clause(Clause::Returning, |binder| binder.returning_list(items))?;
+                let plan = match binder.usage.columns.contains(&table_id.id) {
+                    true => plan
+                        .extend(vec![(table_id, holder_of(&table, &columns_of(&binder.level().sources[0].fields))?)]),
+                    false => plan,
+                };
                 // A function in RETURNING is called once the row has been written.
                 binder.writes_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);

@@ -99,5 +99,5 @@ async fn the_nightly_example_is_right_during_the_close_while_hosts_are_lost() {
     };
     tokio::join!(analysts, pipeline);
     cluster.status().await.assert_within_memory_caps();
-    cluster.assert_nothing_panicked();
+    crate::dump::assert_round_trips(&cluster, &[]).await;
 }

@@ -7,13 +7,15 @@
 use futures::StreamExt;
 use testbed::{Cluster, Postgres, Reply, RoundTrip, Wire, difference, view_round_trip};
 
-use crate::LEDGERLINE;
+use crate::{LEDGERLINE, dump};
 
 const SCRIPTS_AT_ONCE: usize = 4;
 
+/// What the scripts leave behind must also survive a dump.
 #[tokio::test]
 async fn every_script_gives_postgresqls_answers() {
-    run_scripts(4, 2, "").await;
+    let (cluster, postgres) = run_scripts(4, 2, "").await;
+    dump::assert_round_trips(&cluster, &dump::unrestorable_schemas(&postgres).await).await;
 }
 
 #[tokio::test]
@@ -89,11 +91,11 @@ async fn so_it_does_with_tables_of_several_partitions() {
     run_scripts(2, 1, "-c ledgerline.table_partitions=6").await;
 }
 
-async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
-    run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await;
+async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) -> (Cluster, Postgres) {
+    run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await
 }
 
-async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, queries: Queries) {
+async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, queries: Queries) -> (Cluster, Postgres) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();
     let wanted = std::env::var("SCRIPT").unwrap_or_default();
@@ -115,6 +117,7 @@ async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, que
     assert!(failures.is_empty(), "{} statements differ:\n\n{}", failures.len(), failures.join("\n\n"));
     cluster.assert_nothing_panicked();
     cluster.status().await.assert_within_memory_caps();
+    (cluster, postgres)
 }
 
 async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wire, queries: Queries) -> Vec<String> {

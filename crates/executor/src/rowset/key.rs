@@ -208,16 +208,16 @@ fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
         Layout::I32 if nulls.is_none() => {
             mix_in(hashes, array.as_primitive::<Int32Type>().values(), |value| i64::from(value) as u64)
         }
-        _ => lanes_of_comparable(&without_remainders(array))
+        _ => lanes_of_comparable(&hashed_form(array))
             .iter()
             .for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
     }
 }
 
 /// Senders hash keys for their receivers, which may be of an earlier build.
-fn without_remainders(keys: &ArrayRef) -> ArrayRef {
+fn hashed_form(keys: &ArrayRef) -> ArrayRef {
     match keys.as_primitive_opt::<Decimal256Type>() {
-        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(Numeric::without_remainder)),
+        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(Numeric::hashed_form)),
         None => keys.clone(),
     }
 }

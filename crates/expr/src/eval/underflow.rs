@@ -23,7 +23,8 @@ pub(super) fn hides_far_places(expr: &Expr) -> bool {
         Expr::Compare(_, left, right) => !is_minute_literal(left) && !is_minute_literal(right),
         Expr::IsNull(_) => true,
         Expr::Call { name, args, ty } => match (&**name, ty) {
-            ("round" | "trunc", Type::Decimal { .. }) | ("scale" | "(outweighed)" | "(power_sums)" | "(moments)", _) => true,
+            ("round" | "trunc", Type::Decimal { .. })
+            | ("scale" | "(outweighed)" | "(power_sums)" | "(moments)", _) => true,
             ("floor" | "ceil" | "ceiling" | "sign", Type::Decimal { .. }) => true,
             ("width_bucket", _) => args.iter().skip(1).all(|bound| matches!(bound, Expr::Literal(..))),
             ("to_char", _) => args.last().is_some_and(is_template_without_exponent),

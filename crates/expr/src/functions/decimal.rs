@@ -214,7 +214,8 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         })
     });
     let narrow = |value: model::Numeric| {
-        let mantissa = i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value) && !value.has_remainder())?;
+        let mantissa =
+            i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value) && !value.has_remainder())?;
         Some((mantissa, value.scale))
     };
     quotients.or_else(|| {
@@ -308,7 +309,8 @@ fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
             let a = model::Numeric::unpack(a);
             let b = model::Numeric::unpack(b);
             // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
-            let is_sound = |it: model::Numeric| it.scale <= Type::MAX_PRECISION && it.remainder.places <= Remainder::MOST_PLACES;
+            let is_sound =
+                |it: model::Numeric| it.scale <= Type::MAX_PRECISION && it.remainder.places <= Remainder::MOST_PLACES;
             if !is_sound(a) || !is_sound(b) {
                 return (i256::ZERO, true);
             }

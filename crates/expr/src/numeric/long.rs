@@ -248,15 +248,17 @@ mod tests {
     }
 
     #[test]
-    fn values_beyond_the_last_place_keep_their_order_and_their_old_hash() {
+    fn values_beyond_the_last_place_keep_their_order_and_the_others_their_hash() {
+        let hashed = |value: Numeric| Numeric::hashed_form(value.comparable());
         let values = (160..4000).map(|halves| transcendental::exp(Numeric::new(-5 * halves, 1)).unwrap());
         let values: Vec<_> = values.collect();
         for pair in values.windows(2) {
             assert!(compare(pair[0], pair[1]).is_gt() && compare(pair[1], from_int(0)).is_gt(), "{pair:?}");
             assert!(compare(add(pair[0], pair[1]).unwrap(), pair[0]).is_gt());
-            for value in [pair[0], subtract(pair[1], pair[0]).unwrap(), divide(from_int(-1), from_int(3)).unwrap()] {
-                assert_eq!(Numeric::without_remainder(value.comparable()), value.at_full_scale());
-            }
+            assert_ne!(hashed(pair[0]), hashed(pair[1]));
+        }
+        for value in [from_int(0), from_int(-7), Numeric::new(-3, 38), Numeric::new(1, 22), Numeric::new(9, 23)] {
+            assert_eq!(hashed(value), value.at_full_scale());
         }
     }
 }

@@ -190,7 +190,9 @@ pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
     let is_approximate = a.is_approximate || b.is_approximate;
     match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
         _ if either_has_remainder(a, b) => long::add(a, b),
-        Some(mantissa) if fits(mantissa) => Ok(Numeric { is_approximate, ..Numeric::new(mantissa, a.scale.max(b.scale)) }),
+        Some(mantissa) if fits(mantissa) => {
+            Ok(Numeric { is_approximate, ..Numeric::new(mantissa, a.scale.max(b.scale)) })
+        }
         _ => wide_add(a, b),
     }
 }
@@ -211,7 +213,9 @@ pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
     let is_approximate = a.is_approximate || b.is_approximate;
     match product(a.mantissa, b.mantissa) {
         _ if either_has_remainder(a, b) => long::multiply(a, b),
-        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale) }),
+        Some(mantissa) if scale <= Type::MAX_PRECISION => {
+            Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale) })
+        }
         _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), is_approximate),
     }
 }

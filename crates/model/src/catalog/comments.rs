@@ -54,7 +54,9 @@ impl Catalog {
         match subject {
             Subject::Role(role) => self.roles.get(role).is_some(),
             Subject::Object(object, Part::Whole) => self.access(object).is_some(),
-            Subject::Object(object, Part::PartitionLabel) => self.get(object).and_then(super::Relation::as_table).is_some(),
+            Subject::Object(object, Part::PartitionLabel) => {
+                self.get(object).and_then(super::Relation::as_table).is_some()
+            }
             Subject::Object(object, Part::Column(number)) => {
                 self.get(object).is_some_and(|relation| relation.columns().iter().any(|column| column.number == number))
             }

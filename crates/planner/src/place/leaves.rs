@@ -118,7 +118,10 @@ impl Planner<'_> {
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
         let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
-        let table = table_ref_with(&scan.table, self.partitions_to_read(&scan, &filters));
+        let mut table = table_ref_with(&scan.table, self.partitions_to_read(&scan, &filters));
+        if scan.columns.iter().any(|(_, source)| *source == ScanColumn::PartitionId) {
+            table.partitioning.partitions.iter_mut().for_each(|it| it.id = it.id.or(Some(scan.table.id)));
+        }
         let Scan { alias, columns, recent, .. } = scan;
         let table = TableRef { since: recent.map(|recent| recent.since), ..table };
         let scan = physical::Scan { table, alias, columns, filters, runtime_filters: Vec::new() };

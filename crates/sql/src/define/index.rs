@@ -56,7 +56,11 @@ impl Binder<'_> {
         self.reshape("CREATE INDEX", old, new, &RowChanges::default(), false)
     }
 
-    fn change_skipped_indexes(&mut self, old: Arc<NamedPartition>, change: impl FnOnce(&mut Vec<String>)) -> Result<()> {
+    fn change_skipped_indexes(
+        &mut self,
+        old: Arc<NamedPartition>,
+        change: impl FnOnce(&mut Vec<String>),
+    ) -> Result<()> {
         let mut new = NamedPartition::clone(&old);
         change(&mut new.skipped_indexes);
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))

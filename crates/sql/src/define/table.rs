@@ -264,7 +264,12 @@ impl Binder<'_> {
         self.add_column_with(table, definition, definition.default.as_ref())
     }
 
-    fn add_column_with(&mut self, table: &mut Table, definition: &ColumnDefinition, default: Option<&crate::ast::Expr>) -> Result<()> {
+    fn add_column_with(
+        &mut self,
+        table: &mut Table,
+        definition: &ColumnDefinition,
+        default: Option<&crate::ast::Expr>,
+    ) -> Result<()> {
         let &ColumnDefinition { ref name, ty, second_digits, not_null, ref sequence, .. } = definition;
         check_column_type(ty)?;
         check_column_name(name)?;

@@ -46,7 +46,7 @@ impl Binder<'_> {
             None => {
                 let new = view(self.fresh_object());
                 // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
-                self.describing().expand_view(&new)?;
+                self.checking_view().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
             Some(Relation::View(old)) => {
@@ -65,8 +65,15 @@ impl Binder<'_> {
         Ok(self.defined("CREATE VIEW"))
     }
 
-    fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
+    /// A dump may define a view before what its functions read, and with no search path. It asks that bodies not be checked.
+    fn checking_view(&self) -> Binder<'_> {
         let mut binder = self.describing();
+        binder.calls.are_only_defined = !self.environment.checks_function_bodies();
+        binder
+    }
+
+    fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
+        let mut binder = self.checking_view();
         binder.expand_view(view)?;
         Ok(binder.stored_collations)
     }
@@ -74,7 +81,7 @@ impl Binder<'_> {
     /// Other views may read this one, so it can only gain columns at its end.
     fn check_replacement(&self, old: &Arc<View>, new: &[Field]) -> Result<()> {
         let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
-        let (_, fields) = self.describing().expand_view(old)?;
+        let (_, fields) = self.checking_view().expand_view(old)?;
         if new.len() < fields.len() {
             return invalid("cannot drop columns from view".to_owned());
         }

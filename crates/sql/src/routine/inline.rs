@@ -138,7 +138,7 @@ impl Binder<'_> {
         let routine = &callee.routine;
         let needs_its_own_session = routine.is_security_definer || !routine.settings.is_empty();
         // A definition keeps only the call, and a recursion ends only when it is run.
-        if needs_its_own_session || self.recorder.is_some() || self.calls.inlining.contains(&routine.id) {
+        if needs_its_own_session || self.calls.are_only_defined || self.calls.inlining.contains(&routine.id) {
             return Ok(None);
         }
         single_query(callee)

@@ -186,9 +186,10 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Expr> {
         match set {
-            ast::QuantifiedSet::Query(query) => self.quantified_subquery(value, symbol, query, all),
+            ast::QuantifiedSet::Query(query) => self.quantified_subquery(value, row_fields(value), symbol, query, all),
             ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
-                self.quantified_subquery(value, symbol, query, all)
+                // A row is one value here, as an element is.
+                self.quantified_subquery(value, None, symbol, query, all)
             }
             ast::QuantifiedSet::Array(array) => {
                 let value = self.scalar(value)?;
@@ -198,8 +199,15 @@ impl Binder<'_> {
         }
     }
 
-    fn quantified_subquery(&mut self, value: &ast::Expr, symbol: &str, query: &ast::Query, all: bool) -> Result<Expr> {
-        let value = match row_fields(value) {
+    fn quantified_subquery(
+        &mut self,
+        value: &ast::Expr,
+        fields: Option<&[ast::Expr]>,
+        symbol: &str,
+        query: &ast::Query,
+        all: bool,
+    ) -> Result<Expr> {
+        let value = match fields {
             Some(fields) => self.row_items(fields)?,
             None => vec![self.scalar(value)?],
         };
@@ -221,7 +229,7 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Expr> {
         // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
-        let columns = columns.into_iter().map(Expr::Column).collect();
+        let columns = value.iter().zip(columns).map(|(field, column)| self.in_shape_of(field, column.into())).collect();
         let mut test = match compare_op(symbol).filter(|_| all) {
             Some(op) => self.compare_rows(opposite(op), value, columns)?,
             None => match self.apply(symbol, value, columns)? {

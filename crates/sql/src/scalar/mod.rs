@@ -109,7 +109,7 @@ impl Binder<'_> {
     fn check_object_names(&self, expr: &Expr, depth: u8) -> Result<()> {
         match expr {
             Expr::Cast { input, to: Type::Reg(_), .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {
-                expr::evaluate_constant(expr, self.environment.context()).map(drop)
+                self.evaluate_constant(expr.clone()).map(drop)
             }
             _ if depth == 0 => Ok(()),
             Expr::Cast { input, .. } if matches!(**input, Expr::Cast { to: Type::Reg(_), .. }) => {

@@ -184,7 +184,9 @@ impl Binder<'_> {
     pub fn refuse_row_type(&self, error: SqlError) -> SqlError {
         let name = missing_type(&error).map(|name| name.split('.').map(str::to_owned).collect_vec());
         match name.and_then(|name| self.find_relation(&name).ok()?) {
-            Some(relation) => SqlError::unsupported(format!("the row type of \"{}\" in this place", relation.name().name)),
+            Some(relation) => {
+                SqlError::unsupported(format!("the row type of \"{}\" in this place", relation.name().name))
+            }
             None => error,
         }
     }

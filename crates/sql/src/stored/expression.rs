@@ -125,13 +125,19 @@ impl Writer {
         self.nested(|w| match precedence(expr) {
             Precedence::Atom => write(w),
             own if own < loosest => w.between("(", ")", write),
-            _ => {
-                w.term(Term::Optional("(".to_owned()));
-                write(w)?;
-                w.term(Term::Optional(")".to_owned()));
-                Ok(())
-            }
+            _ => w.parenthesized_if(true, write),
         })
+    }
+
+    /// The parentheses are left out of the pretty form.
+    pub fn parenthesized_if(&mut self, is_wanted: bool, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        if !is_wanted {
+            return write(self);
+        }
+        self.term(Term::Optional("(".to_owned()));
+        write(self)?;
+        self.term(Term::Optional(")".to_owned()));
+        Ok(())
     }
 
     /// The operand of a test, and the words that follow it.
@@ -303,13 +309,19 @@ impl Writer {
 
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
         match operand {
-            _ if target.name == "record" && matches!(operand, Expr::Star(_)) => return self.node(operand),
+            _ if target.name == "record" && matches!(operand, Expr::Star(_)) => self.node(operand),
             // The constant has this type already.
-            _ if self.is_constant(operand) && target.modifiers.is_empty() => return self.node(operand),
+            _ if self.is_constant(operand) && target.modifiers.is_empty() => self.node(operand),
+            _ => self.cast_to(operand, &spell_type_name(target)),
+        }
+    }
+
+    fn cast_to(&mut self, operand: &Expr, ty: &str) -> Result<()> {
+        match operand {
             Expr::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
             _ => self.operand(operand, Precedence::Atom)?,
         }
-        self.sql(&format!("::{}", spell_type_name(target)));
+        self.sql(&format!("::{ty}"));
         Ok(())
     }
 
@@ -384,8 +396,10 @@ impl Writer {
                 self.sql(" => ");
                 self.argument(value, cast)
             }
-            (_, Some(ty)) => self.between("(", &format!(")::{}", spell_type(ty)?), |w| w.expr(argument)),
-            (_, None) => self.expr(argument),
+            (_, Some(ty)) if self.recorded.constants.get(&from_ref(argument)).is_none_or(|(_, own)| *own != ty) => {
+                self.cast_to(argument, &spell_type(ty)?)
+            }
+            _ => self.expr(argument),
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::ptr::from_ref;
 
+use expr::Column;
 use itertools::Itertools;
 use model::Result;
 use model::catalog::{QualifiedName, RangeEntry, RangeIndex, Relation, Term};
@@ -331,7 +332,11 @@ impl Writer {
         let notes = self.recorded.clone();
         let using = recorded(&notes.usings, from_ref(constraint))?;
         self.sql(if using.equal.is_empty() { " ON true" } else { " ON " });
-        self.list(&using.equal, " AND ", |w, (left, right)| w.list([left.id, right.id], " = ", Self::reference))?;
+        // With the parentheses that it will have when it has been dumped and restored.
+        let equal = |w: &mut Self, (left, right): &(Column, Column)| {
+            w.parenthesized_if(true, |w| w.list([left.id, right.id], " = ", Self::reference))
+        };
+        self.parenthesized_if(using.equal.len() > 1, |w| w.list(&using.equal, " AND ", equal))?;
         for (column, value) in &using.computed {
             let terms = self.aside(|w| w.merged(value))?;
             self.references.insert(column.id, terms);

@@ -355,7 +355,7 @@ impl Binder<'_> {
         let mut outcome = Ok(());
         expr.replace(&mut |part| {
             let (text, ty) = session_literal(part)?;
-            let value = expr::evaluate_constant(part, self.environment.context());
+            let value = self.evaluate_constant(part.clone());
             let value = value.map_err(|error| outcome = Err(error)).ok()?;
             self.recorder().readings.push(((text.to_owned(), column), (value.clone(), ty)));
             Some(Expr::Literal(value, ty))

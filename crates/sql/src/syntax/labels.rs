@@ -15,8 +15,12 @@ pub(super) fn as_alter_table(text: &Text) -> Result<Option<Text<'static>>> {
     let Some(kind) = kind.filter(|_| is_ours && text.has_words(0, "security label for")) else { return Ok(None) };
     let name = 4 + kind.split(' ').count();
     let Some(is) = text.find(name + 1, "is") else { return Ok(None) };
-    let invalid =
-        || SqlError::new(SqlState::INVALID_NAME, "a table's label must be a DISTRIBUTED, SUBPARTITION BY or PARTITION clause");
+    let invalid = || {
+        SqlError::new(
+            SqlState::INVALID_NAME,
+            "a table's label must be a DISTRIBUTED, SUBPARTITION BY or PARTITION clause",
+        )
+    };
     let end =
         text.tokens.iter().rposition(|token| !token.is_semicolon()).filter(|end| *end == is + 1).ok_or_else(invalid)?;
     let label = text.between(end..end + 1).strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));

@@ -68,7 +68,8 @@ fn is_shared(subject: Subject) -> bool {
 }
 
 fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address, &str)> {
-    let comments = snapshot.catalog.comments().filter(|(it, _)| !matches!(it, Subject::Object(_, Part::PartitionLabel)));
+    let comments =
+        snapshot.catalog.comments().filter(|(it, _)| !matches!(it, Subject::Object(_, Part::PartitionLabel)));
     let comments = comments.filter(move |(subject, _)| is_shared(*subject) == shared);
     comments.map(|(subject, text)| (Address::of(subject, snapshot), text))
 }

@@ -141,3 +141,11 @@ SELECT max(kg) FROM parcel;
 CREATE TABLE stale (relation regclass);
 -- expect: 53200
 SELECT cardinality(ARRAY(SELECT 'a'::char(1000000) FROM generate_series(1, 20)));
+
+-- Before an array of rows, a row is one value, in which NULL equals NULL.
+CREATE TABLE pair (a int, b int);
+INSERT INTO pair VALUES (1, 2), (3, 4), (5, NULL);
+SELECT * FROM pair WHERE (a, b) = ANY (ARRAY(SELECT row(a, b) FROM pair));
+SELECT a, (a, b) <> ALL (ARRAY(SELECT (a, b) FROM pair WHERE a > 1)), (a, b) < ANY (ARRAY(SELECT (a, b) FROM pair WHERE a < 5)) FROM pair;
+SELECT a, (a, b) = ANY (ARRAY(SELECT p FROM pair p WHERE a > 1)), pair IN (SELECT (a, b) FROM pair WHERE a > 1) FROM pair;
+SELECT (a, b) = ANY (ARRAY(SELECT a, b FROM pair)) FROM pair;

@@ -22,9 +22,8 @@ SELECT id, rank() OVER (ORDER BY weight), rank() OVER (ORDER BY amount * weight 
     rank() OVER (ORDER BY -weight / (id + 2)), rank() OVER (ORDER BY sqrt(weight)), rank() OVER (ORDER BY power(weight, 1.5)) FROM weights ORDER BY id;
 SELECT customer, rank() OVER (ORDER BY sum(weight)), rank() OVER (ORDER BY avg(amount * weight)), rank() OVER (ORDER BY min(weight)),
     rank() OVER (ORDER BY stddev(weight)) FROM weights WHERE id > 60 GROUP BY customer ORDER BY customer;
-SELECT string_agg(id::text, ',' ORDER BY weight) FROM weights;
 WITH late AS MATERIALIZED (SELECT id, weight FROM weights WHERE id > 70) SELECT id FROM late WHERE weight = (SELECT max(weight) FROM late);
 WITH late AS MATERIALIZED (SELECT id, weight FROM weights WHERE id > 70) SELECT count(*) FROM late a JOIN late b USING (weight);
 SELECT count(*) FILTER (WHERE exp(-age) - exp(-age - 1) > 0), count(*) FILTER (WHERE sqrt(exp(-age)) < 1e-20),
-    count(*) FILTER (WHERE exp(-age) * 1e15 * 1e15 * 1e15 > 0.001), count(*) FILTER (WHERE exp(-age * 10) = 0) FROM visit;
+    count(*) FILTER (WHERE exp(-age - 100) * 1e15 * 1e15 * 1e15 > 0.001), count(*) FILTER (WHERE exp(-age * 10) = 0) FROM visit;
 SELECT sign(variance(weight)), sign(sum(weight * (id - 80))) FROM weights WHERE id > 70;

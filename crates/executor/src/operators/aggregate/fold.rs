@@ -161,7 +161,11 @@ fn float_is_less(a: impl Into<f64>, b: impl Into<f64>) -> bool {
 fn numeric_is_less(a: i256, b: i256) -> bool {
     let a = Numeric::unpack(a);
     let b = Numeric::unpack(b);
-    if a.scale == b.scale && a.mantissa != b.mantissa { a.mantissa < b.mantissa } else { a.comparable() < b.comparable() }
+    if a.scale == b.scale && a.mantissa != b.mantissa {
+        a.mantissa < b.mantissa
+    } else {
+        a.comparable() < b.comparable()
+    }
 }
 
 fn interval_is_less(a: IntervalMonthDayNano, b: IntervalMonthDayNano) -> bool {

@@ -164,7 +164,8 @@ impl Fold for NumericSum {
             places => term.mantissa.checked_mul(i256::from_i128(10i128.pow(places.into()))),
         };
         let mantissa = aligned(state).zip(aligned(later)).and_then(|(a, b)| a.checked_add(b)).unwrap_or(i256::MIN);
-        *state = WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate, ..*state };
+        *state =
+            WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate, ..*state };
         state.remainders.merge(&later.remainders);
     }
 

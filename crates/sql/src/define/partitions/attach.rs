@@ -103,7 +103,10 @@ impl Binder<'_> {
             return self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)));
         }
         if !version::allows(FormatVersion::V3) {
-            self.notice(SqlState::SUCCESSFUL_COMPLETION, "this label needs a later cluster version, skipping".to_owned());
+            self.notice(
+                SqlState::SUCCESSFUL_COMPLETION,
+                "this label needs a later cluster version, skipping".to_owned(),
+            );
             return Ok(());
         }
         self.change(CatalogChange::Comment(Subject::Object(id, Part::PartitionLabel), Some(label.into())))

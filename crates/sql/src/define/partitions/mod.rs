@@ -93,7 +93,16 @@ impl Parent {
     /// The name for a child.
     fn named(&self, id: ObjectId, name: QualifiedName, label: Option<String>) -> NamedPartition {
         let own = self.own.clone();
-        NamedPartition { id, name, table: self.root.id, label, checks: Vec::new(), own, skipped_indexes: Vec::new(), columns: Arc::default() }
+        NamedPartition {
+            id,
+            name,
+            table: self.root.id,
+            label,
+            checks: Vec::new(),
+            own,
+            skipped_indexes: Vec::new(),
+            columns: Arc::default(),
+        }
     }
 
     fn leaf(&self, id: ObjectId, bounds: Bounds, storage: StorageId) -> Partition {
