@@ -1,9 +1,7 @@
-# Dump forgets partition names
+# A dump forgot partition names
 
-**How it showed.** After a restore, `pg_partitions.partitionname` is empty. `DROP PARTITION jan` finds the partition only while it and its table keep the names that they were given.
-
-**Cause.** `pg_dump` makes each partition as a table, and then attaches it. Neither statement has a place for the name.
-
-**Not fixed.** A security label comes before the ATTACH, when the table has nowhere to keep a partition's name. No rows are lost.
-
-**Tests.** `crates/cli/tests/bugs/promise/dump-forgets-partition-names.py`.
+- **Seen:** After a restore, `pg_partitions.partitionname` was empty, and `DROP PARTITION jan` failed if the table had been renamed.
+- **Cause:** `pg_dump` makes each partition as a table, and then attaches it. Neither statement has a place for the name.
+- **Fix:** The name is dumped as the security label `PARTITION jan`. That comes before the ATTACH, so the catalog keeps it among the table's comments until then.
+- **Test:** The reproduction, and the round trips of `sql/dump.rs`.
+- **Cost:** A new kind of subject for a comment. Below its cluster version the label is skipped, with a notice.

@@ -1,7 +1,7 @@
-# Numerics too small to hold pass for equal
+# Numerics too small to hold passed for equal
 
-**Still open.** Values under 1e-38 all [go on as 1e-38](bug-small-numerics-become-zero.md) where they are not shown. So two columns of them compare as equal, their difference is zero in a condition, and their variance is zero. On 220bd883 they were all zero, with the same answers.
-
-Their square root is 1e-19, and several factors under 1e16 can magnify one into view. There a zero was often right, but it takes a threshold under 1e-19, or factors of 1e30 together.
-
-Failing at each comparison of columns would refuse `weight = (SELECT max(weight) ...)` over groups of which only some matter. The cure is a numeric with an exponent, which was not tried.
+- **Seen:** Two columns of values under 1e-38 compared as equal, their difference and variance were zero, and their square root was 1e-19. The square of a value under 1e-11 could lose digits unnoticed.
+- **Cause:** Such values [all went on as 1e-38](bug-small-numerics-become-zero.md), and a whole power took its places from a base that had lost some.
+- **Fix:** They [keep their digits](bug-numerics-too-small-to-hold-tie-in-a-rank.md), which arithmetic, sums, variances, roots, powers and casts to floats use.
+- **Test:** The reproduction, `decayed_weights.sql` and `sql/underflow.rs`.
+- **Cost:** None beyond that of remainders.

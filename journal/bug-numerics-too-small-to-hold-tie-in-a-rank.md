@@ -1,6 +1,8 @@
-# Numerics too small to hold tie in a rank
+# Numerics too small to hold tied in a rank
 
-**Still open.** `rank() OVER (ORDER BY exp(-age))` ties all the rows whose key is under 1e-38, as it did on 220bd883. So does the ORDER BY of a subquery or an aggregate.
-
-Failing with 22003 would also refuse every ranking in which only the first rows matter, and those are right. A statement's own ORDER BY does [fail if such a key reaches its result](bug-small-numerics-become-zero.md).
-The cure is a numeric with an exponent, which was not tried.
+- **Seen:** `rank() OVER (ORDER BY exp(-age))` tied all rows whose key was under 1e-38.
+- **Cause:** Such values [all went on as 1e-38](bug-small-numerics-become-zero.md).
+- **Fix:** They still look so, but their [remainder](bug-weighted-average-of-equal-rates-differs-from-the-rate.md) holds their first 18 digits and an exponent. Below 1e-22 it is part of the key by which values are compared, sorted and joined.
+  A key without one hashes as before, since senders hash for their receivers.
+- **Test:** The reproduction, and `decayed_weights.sql`.
+- **Cost:** A product under 1e-4000 fails with 22003. Showing or storing a value that has lost digits fails as it did.

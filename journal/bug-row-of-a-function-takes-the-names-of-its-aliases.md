@@ -1,10 +1,7 @@
-# The row of a function takes the names of its aliases (open)
+# The row of a function took the names of its aliases
 
-**Shows.** The whole row of `f() x (a, b)`, where `f` returns a table's rows, has that table's field names. Once it has passed through a subquery,
-those give 42703 here, and the aliases are accepted in their place.
-
-**Likely cause.** The row is bound as a record of the aliased columns, and not as the table's type.
-
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
-
-**Test.** `promise/row-of-a-function-takes-the-names-of-its-aliases.sql`, an expected failure.
+- **Seen:** Beyond a subquery, the whole row of `f() x (a, b)` had the fields `a` and `b`, and not those of the table whose rows `f` returns.
+- **Cause:** The row's shape was made from the aliases.
+- **Fix:** It has the table's names, except directly in `(x).a` and `(x).*`, as in PostgreSQL.
+- **Test:** The reproduction, and `rare_definitions.sql`.
+- **Cost:** A stored view that took such a field by its alias beyond a subquery, which PostgreSQL refuses, must be replaced.

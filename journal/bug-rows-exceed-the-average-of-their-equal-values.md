@@ -11,5 +11,4 @@ A sum is rounded once from those, so it no longer depends on where the rows lie.
 
 **Cost.** One more aggregate, and a remainder for each row, in a sum or average of unconstrained numerics. Integers and `numeric(p, s)` are as they were. It uses only functions that release 0.1 has, which a wider accumulator would not, so no format changed.
 
-**Left.** The product itself is still rounded to 38 digits. So a weighted average of equal rates can differ from the rate in its last digit (`wrong/weighted-average-of-equal-rates-differs-from-the-rate.sql`), as can a sum that is divided in an outer query. Only a longer numeric would cure that.
-A sum with DISTINCT, or of a volatile term, is rounded as before.
+**Since then.** A numeric [keeps what rounding took off](bug-weighted-average-of-equal-rates-differs-from-the-rate.md), which cures weighted averages too. The second aggregate serves only below that cluster version.

@@ -15,4 +15,4 @@ The tests are the reproduction, `long_numerics.sql`, `decayed_weights.sql` and `
 **Cost.** A tiny value fails when it is stored in a table or a PL/pgSQL variable, or is given to `lag`, `percentile_cont` or a root by `power`, even if it would have been rounded away later.
 A sum that is shown fails if it and one of its terms are under 1e-22 and not zero, since a value does not tell whether it has underflowed.
 
-**Left.** Such values [tie in a rank](bug-numerics-too-small-to-hold-tie-in-a-rank.md), and [pass for equal in some other places](bug-numerics-too-small-to-hold-pass-for-equal.md).
+Such values [tied in a rank](bug-numerics-too-small-to-hold-tie-in-a-rank.md), and [passed for equal in some other places](bug-numerics-too-small-to-hold-pass-for-equal.md), until they were given a remainder.

@@ -1,10 +1,7 @@
-# A subtotal shows a ROLLUP key that a primary key determines (open)
+# A subtotal showed a ROLLUP key that a primary key determines
 
-**Shows.** Under `GROUP BY id, ROLLUP (name::text)`, with `name` a `varchar`, `lower(name)` has a value in the subtotals, where PostgreSQL has NULL.
-
-**Cause.** A `varchar` is taken as `text` without a cast, so the binder cannot tell the `name` inside `lower` from a bare one, as PostgreSQL can.
-
-**What was tried.** It came with the fix that lets a primary key determine columns in grouping sets. Before that, `lower(name)` was right and a bare `name` was wrongly NULL,
-so going back would only swap it for the commoner case. The cure is to keep that cast until the keys have been matched.
-
-**Test.** `wrong/subtotal-shows-a-rollup-key-that-a-primary-key-determines.sql`, an expected failure.
+- **Seen:** Under `GROUP BY id, ROLLUP (name::text)`, with `name` a `varchar`, `lower(name)` had a value in the subtotals. Under `GROUP BY lower(name::text)` it gave 42803.
+- **Cause:** A `varchar` is taken as `text` without a cast, so the `name` inside `lower` looked like a bare one.
+- **Fix:** If a key has such a cast, those that PostgreSQL would add are written out before keys are matched (`expr::spell_casts_to_text`).
+- **Test:** The reproduction, and `grouping_by_keys.sql`.
+- **Cost:** None.

@@ -1,9 +1,7 @@
-# A table made from a query loses rare modifiers (open)
+# A table made from a query lost rare modifiers
 
-**Shows.** CREATE TABLE AS gives no modifier to a CASE or COALESCE whose other branch is dead, so later rows are not rounded. It also forgets `timestamp(6)`.
-
-**Likely cause.** crates/sql/src/modifiers.rs looks at the query before constants are folded, and a precision of 6 is stored as none.
-
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
-
-**Test.** `wrong/table-made-from-a-query-loses-rare-modifiers.sql`, an expected failure.
+- **Seen:** CREATE TABLE AS gave no modifier to a CASE or COALESCE whose other branch is dead, so later rows were not rounded. `timestamp(6)` became `timestamp`, in any table.
+- **Cause:** PostgreSQL takes the columns from the plan, where constants have been folded. A precision of 6 was stored as none.
+- **Fix:** `sql/src/modifiers.rs` also works out the folded modifier, which only CREATE TABLE AS with data uses. A precision of 6 is stored once the cluster version allows it. ATTACH takes it for the same as none, as older tables have it.
+- **Test:** The reproduction, and `type_modifiers.sql`.
+- **Cost:** None.

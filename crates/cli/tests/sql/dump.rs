@@ -151,6 +151,14 @@ async fn catalogs(session: &Session) -> Vec<String> {
     rows
 }
 
+/// In an INSERT, `pg_dump` writes a float's `-0` without quotes, so PostgreSQL too reads it as an integer.
+fn with_plain_zeros(dump: &[String]) -> Vec<String> {
+    let plain = |line: &String| Vec::from_iter(line.split('\t').map(|it| if it == "-0" { "0" } else { it })).join("\t");
+    let mut lines: Vec<_> = dump.iter().map(|line| plain(&line.replace("stdin;", "stdin;\t"))).collect();
+    lines.sort();
+    lines
+}
+
 /// The schemas whose rows PostgreSQL cannot restore from its own dump. A check may have come to fail, say, or call a function
 /// that needs a search path.
 pub async fn unrestorable_schemas(postgres: &Postgres) -> Vec<String> {
@@ -199,7 +207,11 @@ pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
             Some(jobs) => run("pg_restore", &[jobs, "--exit-on-error", "--dbname", &to, &file]).await,
             None => run("psql", &["-Xq", "-v", "ON_ERROR_STOP=on", "-f", &file, &to]).await,
         };
-        assert_same(&expected.0, &sorted_dump(&to, &left_out).await);
+        let restored = sorted_dump(&to, &left_out).await;
+        match name {
+            "inserts" => assert_same(&with_plain_zeros(&expected.0), &with_plain_zeros(&restored)),
+            _ => assert_same(&expected.0, &restored),
+        }
         assert_same(&expected.1, &catalogs(&session).await);
         copy.assert_nothing_panicked();
     };
@@ -209,6 +221,6 @@ pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
         ("parallel", &["--format=directory", "--jobs=3"], Some("--jobs=3")),
         ("inserts", &["--inserts", "--rows-per-insert=1000"], None),
     ];
-    futures::stream::iter(forms).for_each_concurrent(2, round_trip).await;
+    futures::stream::iter(forms).for_each_concurrent(None, round_trip).await;
     original.assert_nothing_panicked();
 }

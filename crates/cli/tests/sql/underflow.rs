@@ -16,6 +16,7 @@ async fn digits_that_were_lost_to_an_underflow_never_reach_the_result() {
         "SELECT id FROM t WHERE exp(-x) < 1e-38",
         "SELECT id FROM t WHERE exp(-x)::float8 < '1e-50'",
         "SELECT least(exp(-x), 1) FROM t",
+        "SELECT (1e-12 / x * (x / 7)) ^ 2 FROM t",
         "SELECT sum(exp(-x)) FROM t",
         "SELECT avg(exp(-x)) FROM t",
         "SELECT min(exp(-x)) FROM t",

@@ -60,8 +60,9 @@ pub const FUNCTIONS: &[Overload] = &[
         logarithm(r, r.numeric(1), transcendental::log(r.numeric(0), r.numeric(1))?)
     }),
     function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
-        // A whole power has just the places that it has in PostgreSQL, however small it is.
-        let is_as_short = || r.numeric(0).mantissa == 0 || r.numeric(1).trimmed().scale == 0;
+        // A whole power has just the places that it has in PostgreSQL, however small it is, unless its base lacks some.
+        let is_as_short =
+            || r.numeric(0).mantissa == 0 || r.numeric(1).trimmed().scale == 0 && !r.numeric(0).has_remainder();
         r.call.check_magnifying(|| is_faint(r.numeric(0)) && numeric::compare(r.numeric(1), from_int(1)).is_lt())?;
         ok(r.call.check_underflow(transcendental::power(r.numeric(0), r.numeric(1))?, 1, is_as_short)?)
     }),

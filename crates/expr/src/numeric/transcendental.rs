@@ -42,7 +42,7 @@ pub(crate) fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeri
 
 /// The scale that shows 16 significant digits of a result near `10^weight`, and no fewer places than the inputs had.
 fn scale_for(weight: i32, inputs: &[Numeric]) -> i32 {
-    let lost = |input: Numeric| if has_underflowed(input) { input.remainder.places } else { 0 };
+    let lost = |input: Numeric| if u32::from(input.scale) == MAX_DIGITS { input.remainder.places } else { 0 };
     inputs.iter().map(|&input| i32::from(input.scale) + i32::from(lost(input))).fold(QUOTIENT_DIGITS - weight, i32::max)
 }
 

@@ -27,3 +27,4 @@ WITH late AS MATERIALIZED (SELECT id, weight FROM weights WHERE id > 70) SELECT 
 SELECT count(*) FILTER (WHERE exp(-age) - exp(-age - 1) > 0), count(*) FILTER (WHERE sqrt(exp(-age)) < 1e-20),
     count(*) FILTER (WHERE exp(-age - 100) * 1e15 * 1e15 * 1e15 > 0.001), count(*) FILTER (WHERE exp(-age * 10) = 0) FROM visit;
 SELECT sign(variance(weight)), sign(sum(weight * (id - 80))) FROM weights WHERE id > 70;
+SELECT id, sign((1e-15 / age * power(0.5, id + 0.5)) ^ 2) FROM visit WHERE id < 30 ORDER BY id;
