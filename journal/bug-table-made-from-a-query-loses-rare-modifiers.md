@@ -2,6 +2,6 @@
 
 - **Seen:** CREATE TABLE AS gave no modifier to a CASE or COALESCE whose other branch is dead, so later rows were not rounded. `timestamp(6)` became `timestamp`, in any table.
 - **Cause:** PostgreSQL takes the columns from the plan, where constants have been folded. A precision of 6 was stored as none.
-- **Fix:** `sql/src/modifiers.rs` also works out the folded modifier, which only CREATE TABLE AS with data uses. A precision of 6 is stored once the cluster version allows it. ATTACH takes it for the same as none, as older tables have it.
+- **Fix:** `sql/src/modifiers.rs` also works out the folded modifier, for CREATE TABLE AS with data and for PL/pgSQL's records. It passes through the subqueries that PostgreSQL merges. A precision of 6 is stored once the cluster version allows it. ATTACH takes it for the same as none, as older tables have it.
 - **Test:** The reproduction, and `type_modifiers.sql`.
 - **Cost:** None.

@@ -222,7 +222,8 @@ impl<'a> Binder<'a> {
         let command = parsed.command();
         self.begin_calls(parsed);
         self.prepared_literals.context = parsed.prepared_in.clone();
-        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
+        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
+        let statement = statement.map_err(|error| self.refuse_row_type(error))?;
         self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
@@ -268,13 +269,17 @@ impl<'a> Binder<'a> {
             Command::Query(query) => {
                 self.may_write_in_with = true;
                 let rows = self.query(query)?;
+                // The fields of a PL/pgSQL record are those of a plan, too.
+                if !self.calls.variables.list.is_empty() {
+                    self.fold_modifiers(&rows.outputs);
+                }
                 match self.targets.first() {
                     Some(target) => self.finish_write(WriteVerb::Select, target.table.clone(), rows, true)?,
                     None => Statement::Query(self.finish(rows)?),
                 }
             }
             Command::Write(write) => self.write(write)?,
-            Command::Refused(error) => return Err(self.refuse_row_type(error.clone())),
+            Command::Refused(error) => return Err(error.clone()),
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);

@@ -23,21 +23,31 @@ use crate::type_name;
 pub(crate) struct Modifiers {
     /// By the addresses of the nodes. Binding a node overwrites whatever another left at its address.
     of_nodes: HashMap<*const ast::Expr, Modifier>,
-    /// These are only of the nodes and columns that have no other.
     folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
-    folded_of_columns: HashMap<ColumnId, Modifier>,
+    /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
+    folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
     /// That of the first output of the subquery that was bound last.
     pub of_subquery: Option<Modifier>,
+    folded_of_subquery: Option<Modifier>,
     /// That of the field that was last taken from a row.
     pub of_field: Option<Modifier>,
 }
 
 impl Modifiers {
-    pub fn set_folded(&mut self, column: Column, folded: Option<Modifier>) {
+    pub fn set_folded(&mut self, column: Column, folded: Option<Modifier>, is_merged: bool) {
         match folded {
-            Some(folded) => self.folded_of_columns.insert(column.id, folded),
+            Some(folded) => self.folded_of_columns.insert(column.id, (folded, is_merged)),
             None => self.folded_of_columns.remove(&column.id),
         };
+    }
+
+    pub fn note_subquery(&mut self, first: Option<Column>) {
+        self.folded_of_subquery = first.and_then(|column| Some(self.folded_of_columns.get(&column.id)?.0));
+    }
+
+    /// What an outer query sees of the column's.
+    pub fn folded(&self, column: Column) -> Option<Modifier> {
+        self.folded_of_columns.get(&column.id).filter(|(_, is_merged)| *is_merged).map(|(folded, _)| *folded)
     }
 }
 
@@ -56,7 +66,7 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
 impl Binder<'_> {
     /// Call once a node and its operands have been bound.
     pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr) {
-        match self.derive_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
+        match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
             Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
             None => self.modifiers.of_nodes.remove(&from_ref(node)),
         };
@@ -67,17 +77,22 @@ impl Binder<'_> {
     }
 
     pub fn folded_modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
-        self.modifier_of(node).or_else(|| self.modifiers.folded_of_nodes.get(&from_ref(node)).copied())
+        self.modifiers.folded_of_nodes.get(&from_ref(node)).copied().or_else(|| self.modifier_of(node))
     }
 
-    pub fn folded_modifier_of_column(&self, column: Column) -> Option<Modifier> {
-        self.columns.modifier(column).or_else(|| self.modifiers.folded_of_columns.get(&column.id).copied())
+    /// Gives a statement's outputs their folded modifiers.
+    pub fn fold_modifiers(&mut self, outputs: &[(String, Expr)]) {
+        for column in outputs.iter().filter_map(|(_, output)| output.as_column()) {
+            if let Some((folded, _)) = self.modifiers.folded_of_columns.get(&column.id) {
+                self.columns.set_modifier(column, Some(*folded));
+            }
+        }
     }
 
     fn derive_folded_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
         let mut live = Vec::new();
         match (node, value) {
-            (ast::Expr::Column(_), Expr::Column(column)) => return self.folded_modifier_of_column(*column),
+            (ast::Expr::Column(_), Expr::Column(column)) => return self.modifiers.folded(*column),
             (ast::Expr::Case { branches, otherwise, .. }, Expr::Case { branches: bound, .. })
                 if branches.len() == bound.len() =>
             {
@@ -108,7 +123,8 @@ impl Binder<'_> {
                     }
                 }
             }
-            _ => return None,
+            (ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_), _) => return self.modifiers.folded_of_subquery,
+            _ => return self.derive_modifier(node, value, Self::folded_modifier_of),
         }
         agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
     }
@@ -149,9 +165,14 @@ impl Binder<'_> {
         self.calls.variables.list[variable].types.get(field).map(|declared| (declared.ty, declared.second_digits))
     }
 
-    fn derive_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
+    fn derive_modifier(
+        &self,
+        node: &ast::Expr,
+        value: &Expr,
+        of_operand: fn(&Self, &ast::Expr) -> Option<Modifier>,
+    ) -> Option<Modifier> {
         use ast::Expr as Node;
-        let of = |operand| self.modifier_of(operand);
+        let of = |operand| of_operand(self, operand);
         match node {
             Node::Column(_) if value.as_column().is_some() => self.modifier_of_column(value),
             Node::Column(name) => {

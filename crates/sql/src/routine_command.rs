@@ -25,6 +25,7 @@ pub(crate) struct ParameterDefinition {
     pub name: String,
     pub ty: WrittenType,
     pub mode: ParameterMode,
+    pub is_mode_written: bool,
     pub default: Option<ast::Expr>,
 }
 

@@ -77,7 +77,7 @@ impl Binder<'_> {
 
     fn parameters(&mut self, create: &CreateRoutine) -> Result<Vec<Parameter>> {
         let mut parameters: Vec<Parameter> = Vec::new();
-        for ParameterDefinition { name, ty, mode, default } in &create.parameters {
+        for ParameterDefinition { name, ty, mode, default, .. } in &create.parameters {
             let ty = self.signature_type(ty)?;
             let mut new =
                 Parameter { name: name.clone(), ty, mode: *mode, is_optional: default.is_some(), default: None };
@@ -196,7 +196,7 @@ impl Binder<'_> {
             let inputs = || all.iter().filter(|(mode, _)| *mode != ParameterMode::Out).map(|(_, ty)| *ty);
             let has_all = |it: &Routine| it.parameters.iter().map(|it| it.ty).eq(all.iter().map(|(_, ty)| *ty));
             // A procedure may also be named by all its parameters, unless their modes are given.
-            let has_modes = all.iter().any(|(mode, _)| *mode != ParameterMode::In);
+            let has_modes = given.iter().any(|it| it.is_mode_written);
             found.retain(|(it, _)| it.input_types().eq(inputs()) || it.is_procedure && !has_modes && has_all(it));
             spelling = format!("{name}({})", inputs().join(", "));
         }

@@ -37,6 +37,15 @@ pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) ->
     }
 }
 
+/// A table is not in the catalog while its defaults are bound.
+fn refuse_own_name(table: &QualifiedName, error: SqlError) -> SqlError {
+    let is_missing = |name: &str| expr::no_such_object(model::Registry::Class, name).message == error.message;
+    match is_missing(&table.name) || is_missing(&format!("{}.{}", table.schema, table.name)) {
+        true => SqlError::unsupported("a default that names its own table").hint("Set it with ALTER TABLE."),
+        false => error,
+    }
+}
+
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
     if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
@@ -123,8 +132,8 @@ impl Binder<'_> {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
-                for column in rows.outputs.iter().filter_map(|(_, output)| output.as_column()).filter(|_| *with_data) {
-                    self.columns.set_modifier(column, self.folded_modifier_of_column(column));
+                if *with_data {
+                    self.fold_modifiers(&rows.outputs);
                 }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
@@ -210,7 +219,8 @@ impl Binder<'_> {
         }
         // A default may name the sequence of any column.
         for (position, default) in defaults {
-            table.columns[position].default = self.define_default(&table.columns[position], Some(default))?;
+            let default = self.define_default(&table.columns[position], Some(default));
+            table.columns[position].default = default.map_err(|error| refuse_own_name(&table.name, error))?;
         }
         if table.columns.is_empty() {
             return Err(SqlError::unsupported("a table without columns"));

@@ -71,7 +71,13 @@ impl Binder<'_> {
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
         self.ctes.truncate(in_scope);
         for (id, definition, materialized, writes) in definitions.into_iter().rev() {
-            match count_scans(&rows.plan, id) {
+            let scans = count_scans(&rows.plan, id);
+            let is_kept = scans > 1 || scans == 1 && (materialized || definition.is_volatile());
+            if is_kept && definition.outputs().into_iter().any(|column| self.modifiers.folded(column).is_some()) {
+                let outputs = rows.outputs.iter().filter_map(|(_, output)| output.as_column());
+                outputs.for_each(|column| self.modifiers.set_folded(column, None, false));
+            }
+            match scans {
                 _ if writes => rows.plan = rows.plan.after(id, definition),
                 0 => {}
                 1 if !materialized && !definition.is_volatile() => inline(&mut rows.plan, id, definition),
@@ -102,6 +108,7 @@ impl Binder<'_> {
         let mut fields = Vec::new();
         for field in defined {
             let column = self.column_for(format!("{name}.{}", field.name), &field.column.into());
+            self.modifiers.set_folded(column, self.modifiers.folded(field.column), true);
             columns.push((column, field.column.id));
             fields.push(Field { name: field.name.clone(), column });
         }

@@ -129,7 +129,7 @@ impl Binder<'_> {
     }
 
     /// Whether they differ only in which of equal subqueries they use.
-    fn means_the_same(&self, key: &Expr, other: &Expr) -> bool {
+    pub(super) fn means_the_same(&self, key: &Expr, other: &Expr) -> bool {
         if key.ty() != other.ty() || std::mem::discriminant(key) != std::mem::discriminant(other) {
             return false;
         }

@@ -199,7 +199,9 @@ impl Binder<'_> {
             }
             None => {
                 let expr = self.scalar(item)?;
-                targets.exprs.iter().position(|existing| *existing == expr).unwrap_or_else(|| {
+                let has_subquery = self.has_deferred(&expr);
+                let is_it = |existing: &Expr| *existing == expr || has_subquery && self.means_the_same(existing, &expr);
+                targets.exprs.iter().position(is_it).unwrap_or_else(|| {
                     targets.exprs.push(expr);
                     targets.exprs.len() - 1
                 })

@@ -58,8 +58,14 @@ impl Binder<'_> {
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
-            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
             let counts_rows = having.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
+            let is_simple = group_by.is_none()
+                && !counts_rows
+                && windows.is_empty()
+                && sets.is_empty()
+                && ordering.is_empty()
+                && select.distinct.is_none();
+            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
             if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
                 // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
                 for output in &mut targets.exprs {
@@ -73,6 +79,7 @@ impl Binder<'_> {
                 let group_by = group_by.unwrap_or_default();
                 let later = (targets.exprs.iter_mut().chain(&mut having))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
+                    .chain(sets.iter_mut().flat_map(Set::exprs_mut))
                     .chain(groupings.iter_mut().flat_map(|(_, args)| args));
                 binder.recognize_keys(&group_by, later);
                 // As in PostgreSQL, a set that rows are grouped by is expanded before they are.
@@ -105,7 +112,7 @@ impl Binder<'_> {
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
                     binder.columns.set_modifier(column, modifier);
-                    binder.modifiers.set_folded(column, folded);
+                    binder.modifiers.set_folded(column, folded.filter(|it| Some(*it) != modifier), is_simple);
                 }
             }
             Ok(rows)
@@ -151,7 +158,7 @@ impl Binder<'_> {
                 let fields = self.wildcard(item, qualifier)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
-                    Expr::Column(column) => (self.columns.modifier(*column), self.folded_modifier_of_column(*column)),
+                    Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
                     _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None),
                 }));
                 outputs.extend(fields);

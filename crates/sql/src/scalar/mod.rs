@@ -275,7 +275,11 @@ impl Binder<'_> {
         let operand = match operand {
             Some(operand) => {
                 let operand = resolve_unknown(self.scalar(operand)?)?;
-                Some(self.evaluated_once(operand))
+                // PostgreSQL casts a stand-in for the operand to text, so a key that casts the operand is not found here.
+                let may_be_cast = self.level().written_keys.iter().any(|key| matches!(key.syntax, ast::Expr::Cast(..)));
+                let is_shielded =
+                    may_be_cast && matches!(operand, Expr::Column(it) if matches!(it.ty, Type::Varchar(_)));
+                Some(if is_shielded { Expr::Coalesce(vec![operand]) } else { self.evaluated_once(operand) })
             }
             None => None,
         };

@@ -34,6 +34,7 @@ impl Binder<'_> {
         let rows = self.query(query)?;
         let (plan, fields) = self.materialize(rows)?;
         self.modifiers.of_subquery = fields.first().and_then(|field| self.columns.modifier(field.column));
+        self.modifiers.note_subquery(fields.first().map(|field| field.column));
         Ok((plan, fields))
     }
 

@@ -49,3 +49,7 @@ SELECT (SELECT o.name FROM carrier o WHERE o.id = c.id % 2 + 1), count(*) FROM c
 SELECT length(c.name) IN (SELECT id + 3 FROM carrier), grouping(length(c.name) IN (SELECT id + 3 FROM carrier)), (SELECT 1), sum(id + (SELECT 1))
     FROM carrier c GROUP BY ROLLUP (length(name) IN (SELECT carrier.id + 3 FROM carrier));
 SELECT length(c.name) + (SELECT 1) FROM carrier c GROUP BY length(name) + (SELECT 2);
+SELECT unnest(ARRAY[length(c.name) + (SELECT 1)]) FROM carrier c GROUP BY length(name) + (SELECT 1);
+SELECT DISTINCT c.id + (SELECT 1) FROM carrier c ORDER BY id + (SELECT 1);
+SELECT DISTINCT ON (c.id + (SELECT 1)) name FROM carrier c ORDER BY id + (SELECT 1);
+SELECT id, CASE name WHEN 'North' THEN 1 ELSE 0 END FROM carrier GROUP BY id, ROLLUP (name::text);

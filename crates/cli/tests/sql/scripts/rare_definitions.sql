@@ -37,3 +37,14 @@ SET quote_all_identifiers = on;
 SELECT quote_ident(name), quote_ident(lower(name)), format('%I', 'a') FROM shipper;
 RESET quote_all_identifiers;
 SELECT quote_ident(lower(name)) FROM shipper;
+
+-- A mode that is written rules out naming a procedure by all its parameters, even if it is IN.
+CREATE PROCEDURE netted(OUT a int, b int, c int) LANGUAGE sql AS 'SELECT b - c';
+CREATE PROCEDURE netted(a int, b int, c int) LANGUAGE sql AS 'SELECT a + b - c';
+DROP PROCEDURE netted(int, int, int);
+DROP PROCEDURE netted(IN int, int, int);
+DROP PROCEDURE netted(int, int, int);
+-- expect: 0A000
+CREATE TABLE vain (name text DEFAULT 'vain'::regclass::text);
+-- expect: 0A000
+CREATE FUNCTION first_of(shipper[]) RETURNS int LANGUAGE sql AS 'SELECT 1';

@@ -46,6 +46,13 @@ CREATE TABLE folded AS SELECT CASE WHEN true THEN n ELSE 0 END AS a, coalesce(n,
     CASE WHEN now() > '2000-01-01' THEN n ELSE 0 END AS g, coalesce(n, 0) AS h, coalesce(coalesce(NULL, n), n) AS i,
     at, clock, later, current_timestamp(6) AS j, now()::timestamp(6) AS k FROM fare;
 CREATE TABLE folded_within AS SELECT *, b AS again FROM (SELECT coalesce(n, NULL) AS b FROM fare) s;
+CREATE TABLE folded_with AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT b FROM s;
+CREATE TABLE folded_twice AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT s.b FROM s, s o;
+CREATE TABLE folded_limit AS SELECT b FROM (SELECT coalesce(n, NULL) AS b, v FROM fare LIMIT 1) s WHERE v > '';
+CREATE TABLE folded_sorted AS SELECT DISTINCT coalesce(n, NULL) AS b FROM fare ORDER BY 1;
+CREATE TABLE folded_operands AS SELECT (SELECT coalesce(n, NULL) FROM fare LIMIT 1) AS a, nullif(coalesce(n, NULL), 0) AS b,
+    greatest(coalesce(n, NULL), n) AS c, ARRAY[coalesce(n, NULL)] AS d FROM fare;
+DO $$ DECLARE r record; BEGIN SELECT coalesce(n, NULL) AS n INTO r FROM fare; r.n := 1.239; ASSERT r.n = 1.24; END $$;
 CREATE TABLE folded_union AS SELECT coalesce(n, NULL) AS b FROM fare UNION ALL SELECT n FROM fare;
 CREATE TABLE folded_empty AS SELECT coalesce(n, NULL) AS b FROM fare WITH NO DATA;
 CREATE VIEW folded_view AS SELECT coalesce(n, NULL) AS b, at FROM fare;

@@ -113,7 +113,14 @@ fn parameter(node: &Node) -> Result<ParameterDefinition> {
     if ty.setof {
         return Err(invalid("functions cannot accept set arguments"));
     }
-    Ok(ParameterDefinition { name: parameter.name.clone(), ty: written_type(ty)?, mode, default: None })
+    let is_mode_written = parameter.mode() != FunctionParameterMode::FuncParamDefault;
+    Ok(ParameterDefinition {
+        name: parameter.name.clone(),
+        ty: written_type(ty)?,
+        mode,
+        is_mode_written,
+        default: None,
+    })
 }
 
 fn written_type(ty: &raw::TypeName) -> Result<WrittenType> {
