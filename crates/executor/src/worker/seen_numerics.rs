@@ -23,8 +23,11 @@ impl SeenNumerics {
         let mut columns = HashSet::new();
         add_all(root.columns.iter().filter(|column| !chosen_last.contains(&column.id)), &mut columns);
         trace(root, &mut columns);
-        // Without a power, a faint value is more likely to be what a difference has left.
-        if has_power || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"]) {
+        // Without a power, a faint value is more likely to be what a difference has left. Its remainder would tell.
+        if has_power
+            || expr::keeps_remainders()
+            || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"])
+        {
             let mut checked = HashSet::new();
             root.visit(&mut |node| {
                 // The groups that a HAVING leaves out are not seen.
@@ -69,12 +72,13 @@ fn extremes_and_top_keys(root: &Node) -> HashSet<ColumnId> {
     chosen
 }
 
-/// The maxima and minima that this node finishes.
+/// The maxima, minima, modes and discrete percentiles that this node finishes.
 fn extremes_of(node: &Node) -> Vec<ColumnId> {
+    use AggregateFunction::{Max, Min, Mode, PercentileDisc};
     if matches!(node.operator, Operator::Aggregate { partial: true, .. }) {
         return Vec::new();
     }
-    let is_extreme = |it: &Aggregate| matches!(it.function, AggregateFunction::Max | AggregateFunction::Min);
+    let is_extreme = |it: &Aggregate| matches!(it.function, Max | Min | Mode | PercentileDisc);
     aggregates_of(node)
         .into_iter()
         .filter(|(_, aggregate)| is_extreme(aggregate))

@@ -89,7 +89,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     // A sum's terms may underflow, provided that something outweighs them.
     function("(outweighed)", &[Numeric], Numeric, |r| match r.numeric(0) {
-        sum if underflow::is_faint(sum) && sum.has_remainder() && !r.call.may_underflow => Err(underflow::error()),
+        sum if underflow::may_lack_digits(sum) && !r.call.may_underflow => Err(underflow::error()),
         sum => ok(sum),
     }),
     function("trim_scale", &[Numeric], Numeric, |r| ok(numeric::long::trimmed(r.numeric(0)))),

@@ -165,6 +165,13 @@ pub(super) fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     Long::from(a).over(&b.into()).fit(0)
 }
 
+#[cold]
+pub(super) fn modulo(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let [a, b] = [a, b].map(Long::from);
+    let scale = a.scale.max(b.scale);
+    Long { units: a.at_scale(scale).units % b.at_scale(scale).units, scale }.fit(0)
+}
+
 /// Without trailing zeros, unless digits follow those in its remainder.
 pub(crate) fn trimmed(value: Numeric) -> Numeric {
     if value.remainder.units == 0 { value.trimmed() } else { value }

@@ -298,6 +298,9 @@ pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
 }
 
 pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
+    if b.mantissa != 0 && (underflow::has_underflowed(a) || underflow::has_underflowed(b)) {
+        return long::modulo(a, b);
+    }
     let scale = a.scale.max(b.scale);
     let is_approximate = a.is_approximate || b.is_approximate;
     if let Some((a, b)) = align(a, b) {

@@ -27,6 +27,11 @@ pub(crate) fn is_faint(value: Numeric) -> bool {
     is_tiny(value) && value.is_approximate && value.mantissa != 0
 }
 
+/// The same, but certain once numerics keep their remainders.
+pub(crate) fn may_lack_digits(value: Numeric) -> bool {
+    is_faint(value) && (value.remainder.units != 0 || !super::long::keeps_remainders())
+}
+
 /// Whether its remainder holds digits that matter.
 #[inline]
 pub(crate) fn has_underflowed(value: Numeric) -> bool {

@@ -4,7 +4,7 @@ use arrow::array::Array;
 use model::{Result, Type};
 
 use super::cell::View;
-use crate::numeric::underflow::{error, is_faint};
+use crate::numeric::underflow::{error, is_faint, may_lack_digits};
 
 /// Fails if in some row both `first` and one of the `others` are faint.
 pub(crate) fn check_not_both_faint(first: &View, others: &[View], rows: usize) -> Result<()> {
@@ -13,8 +13,9 @@ pub(crate) fn check_not_both_faint(first: &View, others: &[View], rows: usize) -
     if (0..rows).any(is_lost) { Err(error()) } else { Ok(()) }
 }
 
-/// Fails if any of these numerics is faint.
+/// Fails if any of these numerics may have underflowed.
 pub fn check_not_faint(values: &dyn Array) -> Result<()> {
-    let view = || View::new(values, Type::Numeric, false);
-    check_not_both_faint(&view(), &[view()], values.len())
+    let view = View::new(values, Type::Numeric, false);
+    let is_lost = |row| !view.is_null(row) && may_lack_digits(view.numeric(row));
+    if (0..values.len()).any(is_lost) { Err(error()) } else { Ok(()) }
 }

@@ -120,11 +120,11 @@ impl Request<'_, '_> {
                     format!("function {name}(unknown) is not unique"),
                 ));
             }
+            ("sum", [arg]) if !expr::has_few_places(arg) && expr::keeps_remainders() => {
+                return expr::call("(outweighed)", vec![self.sum(arg.clone())]);
+            }
             ("sum", [arg]) if self.could_round_sum(arg) && !arg.is_volatile() => {
-                return match expr::keeps_remainders() {
-                    true => expr::call("(outweighed)", vec![self.sum(arg.clone())]),
-                    false => self.long_sum(arg.clone())?.total(),
-                };
+                return self.long_sum(arg.clone())?.total();
             }
             ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),

@@ -28,3 +28,4 @@ SELECT count(*) FILTER (WHERE exp(-age) - exp(-age - 1) > 0), count(*) FILTER (W
     count(*) FILTER (WHERE exp(-age - 100) * 1e15 * 1e15 * 1e15 > 0.001), count(*) FILTER (WHERE exp(-age * 10) = 0) FROM visit;
 SELECT sign(variance(weight)), sign(sum(weight * (id - 80))) FROM weights WHERE id > 70;
 SELECT id, sign((1e-15 / age * power(0.5, id + 0.5)) ^ 2) FROM visit WHERE id < 30 ORDER BY id;
+SELECT id, rank() OVER (ORDER BY weight % 1), rank() OVER (ORDER BY weight::float8) FROM weights ORDER BY id;
