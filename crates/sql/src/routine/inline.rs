@@ -141,6 +141,16 @@ impl Binder<'_> {
         if needs_its_own_session || self.calls.are_only_defined || self.calls.inlining.contains(&routine.id) {
             return Ok(None);
         }
+        // A dump is restored without a search path. A check whose function needs one fails only if a row comes to it.
+        let is_in_check = self.levels.last().is_some_and(|level| level.clause == Clause::Check);
+        let lacks_name =
+            |error: SqlError| matches!(error.state, SqlState::UNDEFINED_FUNCTION | SqlState::UNDEFINED_TABLE);
+        if is_in_check
+            && !self.environment.checks_function_bodies()
+            && self.check_body(callee.clone()).is_err_and(lacks_name)
+        {
+            return Ok(None);
+        }
         single_query(callee)
     }
 

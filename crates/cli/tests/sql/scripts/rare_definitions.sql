@@ -48,3 +48,13 @@ DROP PROCEDURE netted(int, int, int);
 CREATE TABLE vain (name text DEFAULT 'vain'::regclass::text);
 -- expect: 0A000
 CREATE FUNCTION first_of(shipper[]) RETURNS int LANGUAGE sql AS 'SELECT 1';
+
+-- These are for the dump that follows the scripts. It has no search path, and defines views before the tables that their functions read.
+CREATE FUNCTION next_up(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n + 1';
+CREATE FUNCTION is_near(n int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT next_up(n) > 0';
+CREATE FUNCTION shipper_count() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM shipper';
+CREATE TABLE checked (k int, v int CHECK (is_near(v))) PARTITION BY LIST (k);
+CREATE TABLE checked_one PARTITION OF checked FOR VALUES IN (1);
+CREATE VIEW a_count AS SELECT shipper_count(), is_near(-1);
+CREATE VIEW a_count_again AS SELECT * FROM a_count;
+CREATE MATERIALIZED VIEW a_count_kept AS SELECT * FROM a_count_again WITH NO DATA;
