@@ -28,6 +28,8 @@ pub(crate) struct Recorder {
     pub outputs: HashMap<*const ast::Expr, usize>,
     /// Each copy of a grouping key that holds a subquery, with the first of them.
     pub shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
+    /// The subquery that each column stands for, and whether it is under ALL, whose value is the column's negation.
+    pub subqueries: HashMap<ColumnId, (*const ast::Expr, bool)>,
     /// Each FROM item, before its alias is applied.
     pub sources: HashMap<*const ast::FromItem, Source>,
     pub usings: HashMap<*const ast::JoinConstraint, Using>,

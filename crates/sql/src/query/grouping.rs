@@ -118,7 +118,7 @@ impl Binder<'_> {
     }
 
     /// Finds the copies of keys with subqueries that are spelled in another way, and makes them the keys themselves.
-    pub(super) fn recognize_keys<'e>(&self, group_by: &GroupBy, exprs: impl IntoIterator<Item = &'e mut Expr>) {
+    pub(super) fn recognize_keys<'e>(&mut self, group_by: &GroupBy, exprs: impl IntoIterator<Item = &'e mut Expr>) {
         let keys: Vec<_> = group_by.exprs().filter(|key| self.has_deferred(key)).collect();
         if keys.is_empty() {
             return;
@@ -129,14 +129,19 @@ impl Binder<'_> {
     }
 
     /// Whether they differ only in which of equal subqueries they use.
-    pub(super) fn means_the_same(&self, key: &Expr, other: &Expr) -> bool {
+    pub(super) fn means_the_same(&mut self, key: &Expr, other: &Expr) -> bool {
         if key.ty() != other.ty() || std::mem::discriminant(key) != std::mem::discriminant(other) {
             return false;
         }
         let pairs: Vec<_> = self.deferred_in(other).into_iter().zip(self.deferred_in(key)).collect();
         let mut renamed = other.clone();
         renamed.replace(&mut |part| pairs.iter().find(|(own, _)| own == part).map(|(_, of_key)| of_key.clone()));
-        renamed == *key && pairs.iter().all(|(own, of_key)| own == of_key || self.are_equal_subqueries(own, of_key))
+        let is_same = renamed == *key
+            && pairs.iter().all(|(own, of_key)| own == of_key || self.are_equal_subqueries(own, of_key));
+        for (own, of_key) in pairs.iter().filter(|(own, of_key)| is_same && own != of_key) {
+            self.record_equal_subqueries([own, of_key]);
+        }
+        is_same
     }
 
     fn are_equal_subqueries(&self, a: &Expr, b: &Expr) -> bool {

@@ -101,6 +101,7 @@ impl Binder<'_> {
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value);
+        self.record_subquery(expr, &value);
         Ok(self.sharing_keys(expr, value))
     }
 

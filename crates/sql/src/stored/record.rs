@@ -179,6 +179,29 @@ impl Binder<'_> {
         self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
     }
 
+    pub fn record_subquery(&mut self, node: &ast::Expr, value: &Expr) {
+        let is_all = match node {
+            ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_) | ast::Expr::Exists(_) => false,
+            ast::Expr::Quantified { set: ast::QuantifiedSet::Query(_), all, .. } => *all,
+            _ => return,
+        };
+        self.record(|recorder| {
+            recorder.subqueries.extend(value.columns().into_iter().map(|id| (id, (from_ref(node), is_all))))
+        });
+    }
+
+    /// Has the subqueries of these columns written alike, since PostgreSQL tells them apart by their aliases.
+    pub fn record_equal_subqueries(&mut self, columns: [&Expr; 2]) {
+        self.record(|recorder| {
+            let nodes = columns.map(|column| recorder.subqueries.get(&column.as_column()?.id).copied());
+            let [Some((copy, is_all)), Some((key, is_key_all))] = nodes else { return };
+            if is_all == is_key_all {
+                let [copy, key] = [copy, key].map(|node| *recorder.shared_keys.entry(node).or_insert(node));
+                recorder.shared_keys.values_mut().filter(|first| **first == copy).for_each(|first| *first = key);
+            }
+        });
+    }
+
     pub fn record_shared_key(&mut self, copy: &ast::Expr, first: *const ast::Expr) {
         self.record(|recorder| recorder.shared_keys.extend([(from_ref(copy), first)]));
     }
