@@ -92,6 +92,7 @@ pub(crate) struct Binder<'a> {
     pub only_exists: Option<*const ast::Select>,
     /// The operand whose field or element is being taken.
     pub taken_apart: Option<*const ast::Expr>,
+    pub row_reading: crate::scope::RowReading,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
     /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
@@ -156,6 +157,7 @@ impl<'a> Binder<'a> {
             deferred: HashMap::new(),
             only_exists: None,
             taken_apart: None,
+            row_reading: Default::default(),
             unshared_calls: 0,
             shares_volatile_calls: false,
             subquery_names: HashMap::new(),

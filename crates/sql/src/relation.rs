@@ -12,7 +12,7 @@ use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Field, Source, WholeRow};
+use crate::scope::{Field, RowReading, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 
@@ -239,7 +239,16 @@ impl Binder<'_> {
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
-        let rows = self.apart(|binder| binder.unrecorded(bind));
+        let outer_reading = std::mem::take(&mut self.row_reading);
+        let mut rows = self.apart(|binder| binder.unrecorded(bind));
+        let has_its_types = |(_, fields): &(Logical, Vec<Field>)| {
+            fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
+        };
+        if self.row_reading == RowReading::Current && !rows.as_ref().is_ok_and(has_its_types) {
+            self.row_reading = RowReading::Earlier;
+            rows = self.apart(|binder| binder.unrecorded(bind)).ok().filter(has_its_types).map_or(rows, Ok);
+        }
+        self.row_reading = outer_reading;
         self.views.pop();
         rows
     }

@@ -185,6 +185,27 @@ pub(crate) enum NotYet {
     ReturnsNothing,
 }
 
+/// Earlier builds named the fields of a function's row by its aliases everywhere, and took a row apart before
+/// `ANY (ARRAY(SELECT ...))`. A view that they stored is still read that way, if it has no other meaning.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RowReading {
+    /// Nothing has been bound yet on which they differ.
+    #[default]
+    Undisputed,
+    Current,
+    Earlier,
+}
+
+impl RowReading {
+    /// Call where they differ.
+    pub fn is_earlier(&mut self) -> bool {
+        if *self == Self::Undisputed {
+            *self = Self::Current;
+        }
+        *self == Self::Earlier
+    }
+}
+
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
 /// recognised elsewhere in its query by its syntax, or failing that by its plan.
 pub(crate) struct WrittenKey {

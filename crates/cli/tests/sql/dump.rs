@@ -224,3 +224,21 @@ pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
     futures::stream::iter(forms).for_each_concurrent(None, round_trip).await;
     original.assert_nothing_panicked();
 }
+
+/// PostgreSQL refuses these, and so does this build unless a dump has them.
+#[tokio::test]
+async fn views_whose_rows_an_earlier_build_read_otherwise_still_work_and_can_be_restored() {
+    let cluster = with_load_folder().await;
+    let session = cluster.connect().await;
+    let definitions = "CREATE TABLE shipper (id int, name text); INSERT INTO shipper VALUES (1, 'North');
+        CREATE FUNCTION shippers() RETURNS SETOF shipper LANGUAGE sql AS 'SELECT * FROM public.shipper';
+        SET check_function_bodies = off;
+        CREATE VIEW aliased AS SELECT (y).b, to_json(y)->>'id' AS id FROM (SELECT x AS y FROM shippers() x (a, b)) q;
+        CREATE VIEW listed AS SELECT (1, 'North'::text) = ANY (ARRAY(SELECT id, name FROM shipper)) AS is_listed;
+        CREATE MATERIALIZED VIEW kept AS SELECT * FROM aliased, listed WITH NO DATA;
+        RESET check_function_bodies";
+    session.run(definitions).await;
+    session.run("REFRESH MATERIALIZED VIEW kept").await;
+    assert_eq!(session.value("SELECT concat(b, id, is_listed) FROM kept").await, "North1t");
+    assert_round_trips(&cluster, &[]).await;
+}

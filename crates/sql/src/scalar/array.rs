@@ -60,7 +60,11 @@ impl Binder<'_> {
 
     /// `t.a[1]`, `(record).field` and the like.
     pub(super) fn access(&mut self, root: &ast::Expr, mut path: &[ast::Access]) -> Result<Expr> {
-        self.taken_apart = Some(root);
+        self.taken_apart = Some(match root {
+            // That is how a view stores a whole row.
+            ast::Expr::Cast(row, to) if to.name == "record" => &**row,
+            _ => root,
+        });
         let value = self.scalar(root);
         self.taken_apart = None;
         let mut value = value?;

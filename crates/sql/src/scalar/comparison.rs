@@ -189,7 +189,8 @@ impl Binder<'_> {
             ast::QuantifiedSet::Query(query) => self.quantified_subquery(value, row_fields(value), symbol, query, all),
             ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
                 // A row is one value here, as an element is.
-                self.quantified_subquery(value, None, symbol, query, all)
+                let fields = row_fields(value).filter(|_| self.row_reading.is_earlier());
+                self.quantified_subquery(value, fields, symbol, query, all)
             }
             ast::QuantifiedSet::Array(array) => {
                 let value = self.scalar(value)?;

@@ -93,15 +93,25 @@ impl Binder<'_> {
             return Ok(source.fields[0].column.into());
         }
         let mut fields: Vec<_> = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
+        let mut heading = None;
         if let WholeRow::OfResult(id) = source.row
             && self.taken_apart != Some(std::ptr::from_ref(node))
         {
             let columns = self.catalog.row_columns(id)?;
-            fields.iter_mut().zip(columns.iter()).for_each(|((name, _), column)| name.clone_from(&column.name));
+            let has_aliases = fields.iter().zip(columns.iter()).any(|((name, _), column)| *name != column.name);
+            if has_aliases && self.row_reading.is_earlier() {
+                heading =
+                    Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained()))));
+            } else {
+                fields.iter_mut().zip(columns.iter()).for_each(|((name, _), column)| name.clone_from(&column.name));
+            }
         }
         refuse(source.row == WholeRow::Renamed, "a whole row of a table whose columns are given aliases")?;
         let relation = if let WholeRow::OfRelation(id) | WholeRow::OfResult(id) = source.row { Some(id) } else { None };
-        let record = self.record_of(fields, relation)?;
+        let mut record = self.record_of(fields, relation)?;
+        if let (Some(heading), Expr::Call { args, .. }) = (heading, &mut record) {
+            args[0] = heading;
+        }
         if source.outer_joins == 0 {
             return Ok(record);
         }

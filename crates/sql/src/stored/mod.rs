@@ -21,7 +21,7 @@ pub use print::{Printer, Reader};
 use writer::Writer;
 
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Level, Source};
+use crate::scope::{Clause, Field, Level, RowReading, Source};
 use crate::syntax::{ast, parse_expr, parse_query};
 use crate::write::{assign, row_of};
 
@@ -70,7 +70,14 @@ impl<'a> Binder<'a> {
     /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
     pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let mut binder = self.recording();
-        let rows = binder.query(query)?;
+        let mut rows = binder.query(query);
+        // A dump may hold a view that an earlier build stored.
+        if rows.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
+            binder = self.recording();
+            binder.row_reading = RowReading::Earlier;
+            rows = binder.query(query).or(rows);
+        }
+        let rows = rows?;
         let (_, fields) = binder.materialize(rows)?;
         let mut writer = Writer::new(&mut binder);
         writer.labelled_query(query, names)?;

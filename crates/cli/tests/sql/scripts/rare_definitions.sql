@@ -32,6 +32,9 @@ SELECT (x).b, (x).*, to_json(x), (coalesce(x, x)).name FROM shippers() x (a, b);
 SELECT (y).name, (y).id FROM (SELECT x AS y FROM shippers() x (name, id)) q;
 SELECT (x).name, (x).id FROM shippers() x (name, id);
 SELECT (y).name FROM (SELECT x AS y FROM shippers() x (a, b) UNION ALL SELECT s FROM shipper s) q;
+CREATE VIEW taken_apart AS SELECT (x).b AS called, (x).* FROM shippers() x (a, b);
+CREATE VIEW swapped AS SELECT (x).name, (x).id FROM shippers() x (name, id);
+SELECT * FROM taken_apart, swapped;
 
 SET quote_all_identifiers = on;
 SELECT quote_ident(name), quote_ident(lower(name)), format('%I', 'a') FROM shipper;
