@@ -165,11 +165,33 @@ pub(super) fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     Long::from(a).over(&b.into()).fit(0)
 }
 
+/// How often `b` goes into `a`, and what is left. Nothing is, if `a` compares equal to a multiple of `b`, which is not zero.
+fn divide_whole(a: Numeric, b: Numeric) -> (BigInt, Long) {
+    let [dividend, divisor] = [a, b].map(Long::from);
+    let scale = dividend.scale.max(divisor.scale);
+    let [dividend, divisor] = [dividend, divisor].map(|it| it.at_scale(scale).units);
+    let nearest = rounded_quotient(&dividend, &divisor);
+    let multiple = Long { units: &nearest * &divisor, scale }.fit(QUOTIENT_DIGITS as u32);
+    match multiple.is_ok_and(|multiple| super::compare(a, multiple).is_eq()) {
+        true => (nearest, Long { units: BigInt::ZERO, scale }),
+        false => (&dividend / &divisor, Long { units: dividend % divisor, scale }),
+    }
+}
+
+#[cold]
+pub(super) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let quotient = i128::try_from(divide_whole(a, b).0).map_err(|_| overflow())?;
+    fit(i256::from_i128(quotient), 0, false)
+}
+
 #[cold]
 pub(super) fn modulo(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let [a, b] = [a, b].map(Long::from);
-    let scale = a.scale.max(b.scale);
-    Long { units: a.at_scale(scale).units % b.at_scale(scale).units, scale }.fit(0)
+    let (_, rest) = divide_whole(a, b);
+    match rest.units.sign() {
+        Sign::NoSign => Ok(Numeric::new(0, a.scale.max(b.scale)).approximate()),
+        _ if is_tiny(a) || is_tiny(b) => rest.fit(0),
+        _ => fit_sum(rest, a.scale.max(b.scale)),
+    }
 }
 
 /// Without trailing zeros, unless digits follow those in its remainder.

@@ -293,12 +293,15 @@ fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
 
 /// The quotient without its fraction.
 pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
+    if b.mantissa != 0 && either_has_remainder(a, b) {
+        return long::divide_truncating(a, b);
+    }
     let (a, b) = wide_align(a, b);
     fit(a.checked_div(b).ok_or_else(division_by_zero)?, 0, false)
 }
 
 pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
-    if b.mantissa != 0 && (underflow::has_underflowed(a) || underflow::has_underflowed(b)) {
+    if b.mantissa != 0 && either_has_remainder(a, b) {
         return long::modulo(a, b);
     }
     let scale = a.scale.max(b.scale);

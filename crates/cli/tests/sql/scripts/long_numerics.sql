@@ -51,3 +51,8 @@ SELECT count(*) FROM (SELECT lane, sum(rate * kg) / sum(kg) AS rate FROM kept GR
 SELECT count(*) FROM (SELECT lane, sum(DISTINCT rate * kg) / sum(DISTINCT kg) AS rate FROM kept GROUP BY lane) s JOIN weighed USING (lane, rate);
 SELECT count(*), sum(rate - rate::text::numeric) = 0 FROM weighed WHERE rate = rate::text::numeric AND rate - rate::text::numeric = 0;
 SELECT round(1e30 / 7 / 3 + 1, 6), round(1e21 / 7.000000000000000001 * 1000000, 6);
+
+-- Whole quotients, and what they leave, agree with sums and products.
+SELECT count(*) FROM (SELECT rate, rate * kg AS cost FROM weighed) s
+WHERE floor(cost - cost % 1) <> trunc(cost) OR cost - trunc(cost) <> cost % 1 OR floor((cost - cost % 0.05) * 20) <> div(cost, 0.05)
+    OR div(-cost, 7) * 7 + -cost % 7 <> -cost OR div(rate * 5, rate) <> 5 OR cost * 3 % cost <> 0;
