@@ -8,7 +8,7 @@
 
 use std::borrow::Cow;
 
-use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
+use model::{Interval, Layout, Numeric, Remainder, Result, SqlError, Type, Value};
 
 use crate::byte_search::find_byte;
 use crate::json::{self, Node};
@@ -23,6 +23,9 @@ pub(crate) const TEXT_GROWTH: usize = 5;
 /// The tags are in this order so that a NULL sorts after any value.
 const PRESENT: u8 = 1;
 const ABSENT: u8 = 2;
+/// In place of `PRESENT`, for a numeric that is followed by its [`Remainder`]. No key has it.
+const WITH_REMAINDER: u8 = 3;
+const REMAINDER_BYTES: usize = 12;
 /// A zero ends a string, unless this follows it.
 const ESCAPE: u8 = 0xff;
 
@@ -100,7 +103,11 @@ pub(crate) fn collect<'a>(cells: impl IntoIterator<Item = Result<Cell<'a>>>, ele
 }
 
 fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
-    out.push(if value.is_null() { ABSENT } else { PRESENT });
+    out.push(match value {
+        Value::Null => ABSENT,
+        Value::Numeric(value) if value.has_remainder() => WITH_REMAINDER,
+        _ => PRESENT,
+    });
     match value {
         Value::Null => {}
         &Value::Bool(value) => out.push(value.into()),
@@ -112,6 +119,10 @@ fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
         Value::Numeric(value) => {
             push_integer(value.mantissa, 16, out);
             out.push(value.header());
+            if value.has_remainder() {
+                push_integer(value.remainder.units.into(), 8, out);
+                push_integer(value.remainder.places.into(), 4, out);
+            }
         }
         Value::Interval(value) => {
             push_integer(value.months.into(), 4, out);
@@ -211,6 +222,7 @@ impl<'a> Iterator for Elements<'a> {
     fn next(&mut self) -> Option<&'a [u8]> {
         let length = match (*self.rest.first()?, self.width) {
             (ABSENT, _) => 1,
+            (WITH_REMAINDER, Some(width)) => 1 + width + REMAINDER_BYTES,
             (_, Some(width)) => 1 + width,
             (_, None) => {
                 let mut length = 1 + find_byte(0, self.rest)?;
@@ -249,7 +261,14 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
         _ if let Type::Decimal { scale, .. } = ty => Numeric::new(integer(bytes), scale).into(),
         Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Cell::Int(integer(bytes) as i64),
         Layout::F32 | Layout::F64 => f64::from_bits(in_float_order(integer(bytes) as i64) as u64).into(),
-        Layout::Numeric => Numeric::with_header(integer(&bytes[..16]), bytes[16]).into(),
+        Layout::Numeric => {
+            let mut value = Numeric::with_header(integer(&bytes[..16]), bytes[16]);
+            if element[0] == WITH_REMAINDER {
+                value.remainder =
+                    Remainder { units: integer(&bytes[17..25]) as i64, places: integer(&bytes[25..]) as u16 };
+            }
+            value.into()
+        }
         Layout::Interval => {
             let months = integer(&bytes[..4]) as i32;
             let days = integer(&bytes[4..8]) as i32;

@@ -56,3 +56,9 @@ SELECT round(1e30 / 7 / 3 + 1, 6), round(1e21 / 7.000000000000000001 * 1000000, 
 SELECT count(*) FROM (SELECT rate, rate * kg AS cost FROM weighed) s
 WHERE floor(cost - cost % 1) <> trunc(cost) OR cost - trunc(cost) <> cost % 1 OR floor((cost - cost % 0.05) * 20) <> div(cost, 0.05)
     OR div(-cost, 7) * 7 + -cost % 7 <> -cost OR div(rate * 5, rate) <> 5 OR cost * 3 % cost <> 0;
+
+-- An array and a row keep all of it too.
+CREATE TABLE listed AS SELECT lane, array_agg(rate * kg ORDER BY id) || NULL::numeric AS costs, sum(rate * kg) AS total FROM weighed GROUP BY lane;
+SELECT count(*), sum(cardinality(costs)) FROM listed WHERE total = (SELECT sum(cost) FROM unnest(costs) cost) AND costs = costs[1:1] || costs[2:];
+SELECT count(*) FROM weighed WHERE (ARRAY[1, rate, NULL])[2] * kg <> rate * kg OR (row(rate, kg, 'x'::text)).f1 * kg <> rate * kg
+    OR ARRAY[rate] <> ARRAY[rate::text::numeric] OR array_position(ARRAY[NULL, rate / 3, rate], rate::text::numeric) <> 3;
