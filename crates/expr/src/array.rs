@@ -121,7 +121,8 @@ fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
             out.push(value.header());
             if value.has_remainder() {
                 push_integer(value.remainder.units.into(), 8, out);
-                push_integer(value.remainder.places.into(), 4, out);
+                push_integer(value.remainder.places.into(), 2, out);
+                push_integer(value.remainder.full_scale.into(), 2, out);
             }
         }
         Value::Interval(value) => {
@@ -264,8 +265,11 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
         Layout::Numeric => {
             let mut value = Numeric::with_header(integer(&bytes[..16]), bytes[16]);
             if element[0] == WITH_REMAINDER {
-                value.remainder =
-                    Remainder { units: integer(&bytes[17..25]) as i64, places: integer(&bytes[25..]) as u16 };
+                value.remainder = Remainder {
+                    units: integer(&bytes[17..25]) as i64,
+                    places: integer(&bytes[25..27]) as u16,
+                    full_scale: integer(&bytes[27..]) as u16,
+                };
             }
             value.into()
         }

@@ -150,16 +150,16 @@ crate::formats! {
 
 impl Format for Remainder {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        (self.units, self.places).encode(encoder)
+        (self.units, (self.places, self.full_scale)).encode(encoder)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        Format::decode(decoder, budget).map(|(units, places)| Remainder { units, places })
+        Format::decode(decoder, budget).map(|(units, (places, full_scale))| Remainder { units, places, full_scale })
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        let (units, places) = Format::sample(sampler);
-        Remainder { units, places }
+        let (units, (places, full_scale)) = Format::sample(sampler);
+        Remainder { units, places, full_scale }
     }
 
     fn unset() -> Option<Self> {

@@ -29,10 +29,13 @@ pub struct Remainder {
     pub units: i64,
     /// How far the last digit of `units` lies beyond that of the mantissa.
     pub places: u16,
+    /// The places that the value has in PostgreSQL, which rounds a power to those of its base. A file does not hold
+    /// this, and gives zero.
+    pub full_scale: u16,
 }
 
 impl Remainder {
-    pub const NONE: Self = Self { units: 0, places: 0 };
+    pub const NONE: Self = Self { units: 0, places: 0, full_scale: 0 };
     pub const GUARD_DIGITS: u16 = 15;
     pub const WHOLE_DIGITS: u32 = 18;
     pub const MOST_PLACES: u16 = 4000;
@@ -98,21 +101,24 @@ impl Numeric {
     /// The header, and above it the guard digits, as a file holds them. Earlier builds read only the low byte.
     #[inline]
     pub fn stored_header(self) -> i64 {
-        let Remainder { units, places } =
+        let Remainder { units, places, .. } =
             if self.remainder.is_whole_value() { Remainder::NONE } else { self.remainder };
         units << 12 | i64::from(places) << 8 | i64::from(self.header())
     }
 
     #[inline]
     pub fn with_stored_header(mantissa: i128, header: i64) -> Self {
-        let remainder = Remainder { units: header >> 12, places: (header >> 8 & 15) as u16 };
+        let remainder = Remainder { units: header >> 12, places: (header >> 8 & 15) as u16, full_scale: 0 };
         Self { remainder, ..Self::with_header(mantissa, header as u8) }
     }
 
     #[inline]
     pub fn pack(self) -> i256 {
-        let Remainder { units, places } = self.remainder;
-        let high = i128::from(units) << 64 | i128::from(places) << 8 | i128::from(self.header());
+        let Remainder { units, places, full_scale } = self.remainder;
+        let high = i128::from(units) << 64
+            | i128::from(full_scale) << 24
+            | i128::from(places) << 8
+            | i128::from(self.header());
         i256::from_parts(self.mantissa as u128, high)
     }
 
@@ -120,7 +126,8 @@ impl Numeric {
     #[inline]
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
-        let remainder = Remainder { units: (high >> 64) as i64, places: (high >> 8) as u16 };
+        let remainder =
+            Remainder { units: (high >> 64) as i64, places: (high >> 8) as u16, full_scale: (high >> 24) as u16 };
         Self { remainder, ..Self::with_header(low as i128, high as u8) }
     }
 

@@ -3,8 +3,11 @@
 //! Rows have the same fingerprint if they have the same bits, so `1.0` and `1.00` differ. The seed is random for each
 //! query. Two of a trillion different rows then collide with a chance below 10^-14.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, AsArray};
-use model::{Batch, Layout, Result};
+use arrow::datatypes::Decimal256Type;
+use model::{Batch, Layout, Numeric, Result};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(super) type Fingerprint = u128;
@@ -26,9 +29,18 @@ impl Digest {
     }
 }
 
+/// A numeric counts as it is shown. Which of a group's equal values stands for it, and so its remainder, is up to chance.
+pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
+    let shown = |column: &ArrayRef| match column.as_primitive_opt::<Decimal256Type>() {
+        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(|bits| Numeric::unpack(bits).shown().pack())),
+        None => column.clone(),
+    };
+    of_bits(&Batch::new(batch.flatten()?.columns().iter().map(shown).collect(), batch.rows()), seed)
+}
+
 /// Lays out each row as a record of fixed width, and hashes that. A value takes a byte that is 0 for NULL, and then its
 /// bits, or their hash if their length varies.
-pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
+pub(super) fn of_bits(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
     let batch = batch.flatten()?;
     let record_bytes = batch.columns().iter().map(|column| 1 + value_bytes(column)).sum::<usize>().max(1);
     let run_rows = SCRATCH_BYTES.div_ceil(record_bytes);

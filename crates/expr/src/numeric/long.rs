@@ -27,6 +27,21 @@ pub fn keeps_remainders() -> bool {
     version::allows(FormatVersion::V3)
 }
 
+/// The places that it has in PostgreSQL, as far as they are known and can matter.
+pub(super) fn full_scale(value: Numeric) -> u32 {
+    match value.remainder {
+        Remainder { places, full_scale: 0, .. } => u32::from(value.scale) + u32::from(places),
+        Remainder { full_scale, .. } => full_scale.into(),
+    }
+}
+
+pub(super) fn with_full_scale(mut value: Numeric, scale: u32) -> Numeric {
+    if value.has_remainder() {
+        value.remainder.full_scale = scale.min(MOST_QUOTIENT_PLACES as u32) as u16;
+    }
+    value
+}
+
 /// `units / 10^scale`, of any length.
 pub(crate) struct Long {
     pub units: BigInt,
@@ -35,7 +50,7 @@ pub(crate) struct Long {
 
 impl From<Numeric> for Long {
     fn from(value: Numeric) -> Self {
-        let Remainder { units, places } = value.remainder;
+        let Remainder { units, places, .. } = value.remainder;
         let mut whole = BigInt::from(units) * value.mantissa.signum();
         if !value.remainder.is_whole_value() {
             whole += BigInt::from(value.mantissa) * pow10(places);
@@ -62,13 +77,14 @@ impl Long {
 
     /// An approximate numeric, which must have room for `least_places` unless the rest are zeros.
     pub fn fit(self, least_places: u32) -> Result<Numeric> {
+        let full_scale = self.scale;
         let digits = (self.units.bits() * 1233 / 4096) as u32;
         let scale = self.scale.saturating_sub(digits.saturating_sub(WORKING_DIGITS));
         let units = self.at_scale(scale).units;
         let mut bytes = [if units.sign() == Sign::Minus { u8::MAX } else { 0 }; 32];
         let low = units.to_signed_bytes_le();
         bytes[..30].get_mut(..low.len()).ok_or_else(overflow)?.copy_from_slice(&low);
-        fit_keeping(i256::from_le_bytes(bytes), scale, Some(least_places))
+        fit_keeping(i256::from_le_bytes(bytes), scale, Some(least_places)).map(|it| with_full_scale(it, full_scale))
     }
 
     /// The position and value of the first digit in base 10,000.
@@ -109,7 +125,7 @@ pub(super) fn guard_digits(rounded: i128, lost: i256, dropped: u32) -> Remainder
     }
     let places = dropped.min(Remainder::GUARD_DIGITS.into());
     let units = wide_pow10(dropped - places).map_or(0, |unit| wide_divide_rounding(lost, unit).as_i128());
-    Remainder { units: (units * rounded.signum()) as i64, places: places as u16 }
+    Remainder { units: (units * rounded.signum()) as i64, places: places as u16, full_scale: 0 }
 }
 
 /// The numeric for a value that would round to zero at 38 places, and is not zero.
@@ -128,7 +144,7 @@ pub(super) fn below_last_place(mantissa: i256, scale: u32) -> Result<Numeric> {
         places -= excess;
     }
     let places = u16::try_from(places).ok().filter(|&it| it <= Remainder::MOST_PLACES).ok_or_else(underflow::error)?;
-    let remainder = Remainder { units: units.as_i128() as i64, places };
+    let remainder = Remainder { units: units.as_i128() as i64, places, full_scale: 0 };
     Ok(Numeric { remainder, ..Numeric::new(sign, MAX_DIGITS as u8).approximate() })
 }
 
@@ -136,11 +152,12 @@ pub(super) fn below_last_place(mantissa: i256, scale: u32) -> Result<Numeric> {
 pub(super) fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
     let shown = || super::add(a.shown(), b.shown());
     let exact = Long::from(a).plus(b.into());
-    match is_tiny(a) || is_tiny(b) {
+    let sum = match is_tiny(a) || is_tiny(b) {
         true => exact.fit(QUOTIENT_DIGITS as u32),
         false if super::compare(a, super::negate(b)).is_eq() => shown(),
         false => fit_sum(exact, a.scale.max(b.scale)).or_else(|_| shown()),
-    }
+    };
+    Ok(with_full_scale(sum?, full_scale(a).max(full_scale(b))))
 }
 
 /// When terms of `scale` places cancel, what their guard digits leave is not to be trusted, and must not pass for an underflow.
@@ -156,13 +173,15 @@ pub(super) fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
     match exact.fit(QUOTIENT_DIGITS as u32) {
         // Without its guard digits, a large product may end in zeros, and fit.
         Err(_) if !is_tiny(a) && !is_tiny(b) => super::multiply(a.shown(), b.shown()),
-        product => product,
+        product => Ok(with_full_scale(product?, full_scale(a) + full_scale(b))),
     }
 }
 
 #[cold]
 pub(super) fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
-    Long::from(a).over(&b.into()).fit(0)
+    let quotient = Long::from(a).over(&b.into());
+    let scale = quotient.scale.max(full_scale(a)).max(full_scale(b));
+    Ok(with_full_scale(quotient.fit(0)?, scale))
 }
 
 /// How often `b` goes into `a`, and what is left. Nothing is, if `a` compares equal to a multiple of `b`, which is not zero.
@@ -204,6 +223,7 @@ pub(crate) fn trimmed(value: Numeric) -> Numeric {
 pub struct RemainderSum {
     units: i128,
     scale: u16,
+    full_scale: u16,
     has_tiny_term: bool,
 }
 
@@ -212,9 +232,15 @@ impl RemainderSum {
 
     /// Takes the term's remainder, and returns what is left to be added.
     pub fn take(&mut self, term: Numeric) -> Numeric {
-        let Remainder { units, places } = term.remainder;
+        let Remainder { units, places, .. } = term.remainder;
         let units = i128::from(units) * term.mantissa.signum();
-        self.merge(&RemainderSum { units, scale: u16::from(term.scale) + places, has_tiny_term: is_tiny(term) });
+        let full_scale = full_scale(term) as u16;
+        self.merge(&RemainderSum {
+            units,
+            scale: u16::from(term.scale) + places,
+            full_scale,
+            has_tiny_term: is_tiny(term),
+        });
         Numeric { mantissa: if term.remainder.is_whole_value() { 0 } else { term.mantissa }, ..term.shown() }
     }
 
@@ -232,6 +258,7 @@ impl RemainderSum {
         };
         self.units = aligned(self) + aligned(other);
         self.scale = scale as u16;
+        self.full_scale = self.full_scale.max(other.full_scale);
         self.has_tiny_term |= other.has_tiny_term;
         if digit_count(self.units) > Self::DIGITS && self.scale > 0 {
             self.units = divide_rounding(self.units, 10);
@@ -247,7 +274,12 @@ impl RemainderSum {
         }
         let terms = Long { units: BigInt::from_signed_bytes_le(&mantissa.to_le_bytes()), scale: scale.into() };
         let exact = terms.plus(Long { units: self.units.into(), scale: self.scale.into() });
-        if self.has_tiny_term { exact.fit(QUOTIENT_DIGITS as u32) } else { fit_sum(exact, scale).or_else(|_| shown()) }
+        let sum = if self.has_tiny_term {
+            exact.fit(QUOTIENT_DIGITS as u32)
+        } else {
+            fit_sum(exact, scale).or_else(|_| shown())
+        };
+        Ok(with_full_scale(sum?, self.full_scale.max(scale.into()).into()))
     }
 }
 

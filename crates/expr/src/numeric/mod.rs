@@ -145,10 +145,11 @@ fn fit_keeping(mantissa: i256, scale: u32, least_places: Option<u32>) -> Result<
             break;
         }
         if has_remainder && narrow == 0 && lost != i256::ZERO {
-            return long::below_last_place(mantissa, scale);
+            return long::below_last_place(mantissa, scale).map(|tiny| long::with_full_scale(tiny, scale));
         }
         let remainder = if has_remainder { long::guard_digits(narrow, lost, dropped) } else { Remainder::NONE };
-        return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate, remainder });
+        let rounded = Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate, remainder };
+        return Ok(long::with_full_scale(rounded, scale));
     }
     Err(overflow())
 }

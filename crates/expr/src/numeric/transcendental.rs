@@ -8,7 +8,7 @@ use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
 use super::digits::to_float;
-use super::long::{Long, MOST_QUOTIENT_PLACES, keeps_remainders};
+use super::long::{Long, MOST_QUOTIENT_PLACES, full_scale, keeps_remainders};
 use super::underflow::has_underflowed;
 use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10, shortcuts};
 
@@ -42,8 +42,10 @@ pub(crate) fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeri
 
 /// The scale that shows 16 significant digits of a result near `10^weight`, and no fewer places than the inputs had.
 fn scale_for(weight: i32, inputs: &[Numeric]) -> i32 {
-    let lost = |input: Numeric| if u32::from(input.scale) == MAX_DIGITS { input.remainder.places } else { 0 };
-    inputs.iter().map(|&input| i32::from(input.scale) + i32::from(lost(input))).fold(QUOTIENT_DIGITS - weight, i32::max)
+    // A value with fewer than 38 places is large, and what is made of it has no use for more.
+    let places =
+        |&input: &Numeric| if u32::from(input.scale) == MAX_DIGITS { full_scale(input) } else { input.scale.into() };
+    inputs.iter().map(|input| places(input) as i32).fold(QUOTIENT_DIGITS - weight, i32::max)
 }
 
 /// `2 atanh((x - 1) / (x + 1))`.

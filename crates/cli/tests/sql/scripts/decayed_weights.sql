@@ -29,3 +29,7 @@ SELECT count(*) FILTER (WHERE exp(-age) - exp(-age - 1) > 0), count(*) FILTER (W
 SELECT sign(variance(weight)), sign(sum(weight * (id - 80))) FROM weights WHERE id > 70;
 SELECT id, sign((1e-15 / age * power(0.5, id + 0.5)) ^ 2) FROM visit WHERE id < 30 ORDER BY id;
 SELECT id, rank() OVER (ORDER BY weight % 1), rank() OVER (ORDER BY weight::float8) FROM weights ORDER BY id;
+
+-- A whole power is zero just where PostgreSQL's is, since it has the places of its base.
+SELECT id, sign(base ^ 2), sign((base / 7) ^ 2), sign((base * (1 / 3.0)) ^ 3), sign((base + base) ^ 2), sign((sum(base) OVER (PARTITION BY id)) ^ 2)
+FROM (SELECT id, 1e-15 / 12.3 * power(0.5, id + 0.5) AS base FROM visit) s ORDER BY id;
