@@ -43,7 +43,7 @@ model::formats! {
         2 => statement_start: i64,
         3 => rules: Rules,
         #[since(V2)] 4 => is_day_first: bool,
-        #[advisory(V3)] 170 => quotes_all_identifiers: bool; system, sleep, wanted, sequences
+        #[advisory(V3)] 5 => quotes_all_identifiers: bool; system, sleep, wanted, sequences
     }
 
     struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id }

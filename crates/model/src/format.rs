@@ -134,7 +134,7 @@ crate::formats! {
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
 
-    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool, #[advisory(V3)] 170 => remainder: Remainder }
+    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool, #[advisory(V3)] 3 => remainder: Remainder }
     struct Interval { 0 => months: i32, 1 => days: i32, 2 => micros: i64 }
 
     enum Value {

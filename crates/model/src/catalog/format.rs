@@ -328,7 +328,7 @@ crate::formats! {
         3 => label: Option<String>,
         4 => checks: Vec<CheckConstraint>,
         #[since(V2)] 5 => own: Option<OwnColumns>,
-        #[since(V3)] 170 => skipped_indexes: Vec<String>;
+        #[since(V3)] 6 => skipped_indexes: Vec<String>;
         columns
     }
 
