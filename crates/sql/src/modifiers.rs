@@ -63,6 +63,25 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
     (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
 }
 
+/// A call may be bound to a constant that PostgreSQL does not fold, as `current_user` is. A modifier that is wrongly
+/// kept would round later rows, so no call is trusted.
+fn calls_nothing(node: &ast::Expr) -> bool {
+    use ast::Expr as Node;
+    match node {
+        Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
+        Node::Cast(operand, _) | Node::Prefix(_, operand) | Node::Not(operand) => calls_nothing(operand),
+        Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => calls_nothing(operand),
+        Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => {
+            calls_nothing(left) && calls_nothing(right)
+        }
+        Node::And(operands) | Node::Or(operands) => operands.iter().all(calls_nothing),
+        Node::Between { value, low, high, .. } => [value, low, high].into_iter().all(|it| calls_nothing(it)),
+        Node::InList { value, items, .. } => calls_nothing(value) && items.iter().all(calls_nothing),
+        Node::Call(call) => matches!(&*call.name, "coalesce" | "nullif") && call.args.iter().all(calls_nothing),
+        _ => false,
+    }
+}
+
 impl Binder<'_> {
     /// Call once a node and its operands have been bound.
     pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr) {
@@ -93,14 +112,14 @@ impl Binder<'_> {
         let mut live = Vec::new();
         match (node, value) {
             (ast::Expr::Column(_), Expr::Column(column)) => return self.modifiers.folded(*column),
-            (ast::Expr::Case { branches, otherwise, .. }, Expr::Case { branches: bound, .. })
+            (ast::Expr::Case { operand, branches, otherwise }, Expr::Case { branches: bound, .. })
                 if branches.len() == bound.len() =>
             {
                 let mut last = otherwise.as_deref();
                 // Most have no modifier to gain, and their conditions need not be computed.
                 branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.folded_modifier_of(it))?;
-                for ((_, then), (condition, _)) in branches.iter().zip(bound) {
-                    match self.folded(condition) {
+                for ((when, then), (condition, _)) in branches.iter().zip(bound) {
+                    match self.folded(when, condition).filter(|_| operand.as_deref().is_none_or(calls_nothing)) {
                         None => live.push(then),
                         Some(Value::Bool(true)) => {
                             last = Some(then);
@@ -116,7 +135,7 @@ impl Binder<'_> {
             {
                 call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
                 for (arg, bound) in call.args.iter().zip(bound) {
-                    let constant = self.folded(bound);
+                    let constant = self.folded(arg, bound);
                     live.extend((constant != Some(Value::Null)).then_some(arg));
                     if constant.is_some_and(|constant| !constant.is_null()) {
                         break;
@@ -130,13 +149,12 @@ impl Binder<'_> {
     }
 
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
-    fn folded(&self, value: &Expr) -> Option<Value> {
-        let mut is_immutable = !value.is_volatile();
+    fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
+        let mut is_immutable = calls_nothing(node) && !value.is_volatile();
         value.visit(&mut |part| {
             is_immutable &= match part {
                 Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => false,
                 Expr::Literal(..) | Expr::Column(_) => true,
-                Expr::Call { args, .. } if args.is_empty() => false,
                 _ => part.children().iter().all(|operand| operand.ty() != Type::TimestampTz),
             };
         });

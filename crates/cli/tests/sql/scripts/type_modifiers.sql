@@ -45,6 +45,8 @@ CREATE TABLE folded AS SELECT CASE WHEN true THEN n ELSE 0 END AS a, coalesce(n,
     CASE 'x' WHEN 'y' THEN '' WHEN 'x' THEN v END AS d, CASE WHEN n > 0 THEN n WHEN false THEN 0 ELSE n END AS e, coalesce(NULL, 1.5::numeric(3, 1), n) AS f,
     CASE WHEN now() > '2000-01-01' THEN n ELSE 0 END AS g, coalesce(n, 0) AS h, coalesce(coalesce(NULL, n), n) AS i,
     at, clock, later, current_timestamp(6) AS j, now()::timestamp(6) AS k FROM fare;
+CREATE TABLE folded_by_session AS SELECT CASE WHEN current_user = 'x' THEN 1.234 ELSE n END AS a, CASE current_schema WHEN 'x' THEN 1.234 ELSE n END AS b,
+    CASE WHEN current_setting('timezone') <> '' THEN n ELSE 0 END AS c, CASE WHEN 1 IN (2, 3) OR NULL IS NOT NULL THEN 0 ELSE n END AS d FROM fare;
 CREATE TABLE folded_within AS SELECT *, b AS again FROM (SELECT coalesce(n, NULL) AS b FROM fare) s;
 CREATE TABLE folded_with AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT b FROM s;
 CREATE TABLE folded_twice AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT s.b FROM s, s o;
