@@ -27,6 +27,13 @@ pub fn keeps_remainders() -> bool {
     version::allows(FormatVersion::V3)
 }
 
+/// Text does not tell whether a quotient went into a value. One that is as long as a quotient is taken for one, or the
+/// rates of a restored dump could not be added up.
+pub(crate) fn as_loaded(value: Numeric) -> Numeric {
+    let is_long = i32::from(value.scale) >= QUOTIENT_DIGITS && value.mantissa.abs() >= pow10(QUOTIENT_DIGITS as u32);
+    if is_long && keeps_remainders() { value.approximate() } else { value }
+}
+
 /// The places that it has in PostgreSQL, as far as they are known and can matter.
 pub(super) fn full_scale(value: Numeric) -> u32 {
     match value.remainder {

@@ -3,6 +3,7 @@
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
 use super::{ValueReader, array, fit_text, text};
+use crate::numeric::long::as_loaded;
 use crate::numeric::{Rounding, digits, round};
 use crate::reg;
 use crate::time::calendar::days_from_civil;
@@ -52,7 +53,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         Type::Float4 => Cell::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => f64::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Decimal { scale, .. } => read_numeric(bytes, Some(scale))?.into(),
-        Type::Numeric => read_numeric(bytes, None)?.into(),
+        Type::Numeric => as_loaded(read_numeric(bytes, None)?).into(),
         Type::Date => match i32::from_be_bytes(exactly(bytes, ty)?).into() {
             days if time::is_finite_date(days) => time::checked_date(days + DAYS_TO_2000)?.into(),
             infinity => infinity.into(),

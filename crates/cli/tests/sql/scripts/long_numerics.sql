@@ -62,3 +62,7 @@ CREATE TABLE listed AS SELECT lane, array_agg(rate * kg ORDER BY id) || NULL::nu
 SELECT count(*), sum(cardinality(costs)) FROM listed WHERE total = (SELECT sum(cost) FROM unnest(costs) cost) AND costs = costs[1:1] || costs[2:];
 SELECT count(*) FROM weighed WHERE (ARRAY[1, rate, NULL])[2] * kg <> rate * kg OR (row(rate, kg, 'x'::text)).f1 * kg <> rate * kg
     OR ARRAY[rate] <> ARRAY[rate::text::numeric] OR array_position(ARRAY[NULL, rate / 3, rate], rate::text::numeric) <> 3;
+
+-- Rates that come back from text, as those of a dump do, can still be added and multiplied.
+CREATE TABLE reloaded AS SELECT lane, kg, rate::text::numeric AS rate, (rate * kg)::text::numeric AS cost FROM weighed;
+SELECT lane, round(sum(cost), 6), round(avg(rate), 10), round(sum(rate * kg), 6), round(max(rate * rate + 1000000), 6) FROM reloaded GROUP BY lane;
