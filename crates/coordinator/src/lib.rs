@@ -34,7 +34,6 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
-mod later_fields;
 mod layout;
 mod leader;
 mod leadership;

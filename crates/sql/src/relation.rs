@@ -44,6 +44,10 @@ pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
     Arc::new(Table { partitioning, ..Table::clone(table) })
 }
 
+pub(crate) fn have_types_of(fields: &[Field], view: &View) -> bool {
+    fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
+}
+
 impl Binder<'_> {
     /// A name's schema, if it has one, and its last part.
     pub fn split_name(&self, name: &[String]) -> Result<(Option<String>, String)> {
@@ -241,9 +245,7 @@ impl Binder<'_> {
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
         let outer_reading = std::mem::take(&mut self.row_reading);
         let mut rows = self.apart(|binder| binder.unrecorded(bind));
-        let has_its_types = |(_, fields): &(Logical, Vec<Field>)| {
-            fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
-        };
+        let has_its_types = |(_, fields): &(Logical, Vec<Field>)| have_types_of(fields, view);
         if self.row_reading == RowReading::Current && !rows.as_ref().is_ok_and(has_its_types) {
             self.row_reading = RowReading::Earlier;
             rows = self.apart(|binder| binder.unrecorded(bind)).ok().filter(has_its_types).map_or(rows, Ok);

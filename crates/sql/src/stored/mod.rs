@@ -14,13 +14,17 @@ mod query;
 mod record;
 mod writer;
 
+use std::sync::Arc;
+
 use expr::{Coercion, Expr};
-use model::catalog::{Catalog, Definition, Table, TableColumn};
+use model::catalog::{Catalog, Definition, Table, TableColumn, View};
+use model::version::{self, FormatVersion};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
 
 use crate::binder::Binder;
+use crate::relation::have_types_of;
 use crate::scope::{Clause, Field, Level, RowReading, Source};
 use crate::syntax::{ast, parse_expr, parse_query};
 use crate::write::{assign, row_of};
@@ -70,18 +74,43 @@ impl<'a> Binder<'a> {
     /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
     pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let mut binder = self.recording();
-        let mut rows = binder.query(query);
+        let mut defined = binder.definition_of(query, names);
         // A dump may hold a view that an earlier build stored.
-        if rows.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
+        if defined.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
             binder = self.recording();
             binder.row_reading = RowReading::Earlier;
-            rows = binder.query(query).or(rows);
+            defined = binder.definition_of(query, names).or(defined);
         }
-        let rows = rows?;
-        let (_, fields) = binder.materialize(rows)?;
-        let mut writer = Writer::new(&mut binder);
+        let (mut definition, fields) = defined?;
+        if !version::allows(FormatVersion::V3) {
+            definition.keyed_tables.clear();
+        }
+        Ok((definition, binder, fields))
+    }
+
+    /// Records a stored query afresh. Its names were looked up when the view was made, so this needs no rights.
+    pub fn define_again(&self, view: Arc<View>) -> Result<Definition> {
+        let query = self.stored_query(&view.query)?;
+        let define = |reading| {
+            let mut binder = self.recording();
+            binder.views.push(view.clone());
+            binder.row_reading = reading;
+            binder.definition_of(&query, &[])
+        };
+        let fits = |(_, fields): &(Definition, Vec<Field>)| have_types_of(fields, &view);
+        let mut defined = define(RowReading::Undisputed);
+        if !defined.as_ref().is_ok_and(fits) {
+            defined = define(RowReading::Earlier).ok().filter(fits).map_or(defined, Ok);
+        }
+        Ok(defined?.0)
+    }
+
+    fn definition_of(&mut self, query: &ast::Query, names: &[String]) -> Result<(Definition, Vec<Field>)> {
+        let rows = self.query(query)?;
+        let (_, fields) = self.materialize(rows)?;
+        let mut writer = Writer::new(self);
         writer.labelled_query(query, names)?;
-        Ok((writer.finish(), binder, fields))
+        Ok((writer.finish(), fields))
     }
 
     /// As in PostgreSQL, DEFAULT NULL is the same as no default unless the type has a length or a precision.
