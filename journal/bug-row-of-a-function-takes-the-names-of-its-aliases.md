@@ -6,4 +6,5 @@
 - **Test:** The reproduction, and `rare_definitions.sql`.
 - **Review:** An independent review found that no view could hold `(x).a` any more, since a view stores the row with a cast, and that views of earlier builds failed. A view that cannot be bound with its own types,
   and has such a row or [one before an array subquery](bug-row-before-an-array-subquery-is-taken-apart.md), is now bound again as those builds read it (`RowReading`), also in a restore. `sql/dump.rs` tests that.
+  A field that goes by an alias is stored by that name, or a rename of the table's column would break the view.
 - **Cost:** A function's body that takes such a field by its alias beyond a subquery, which PostgreSQL refuses, must be rewritten.

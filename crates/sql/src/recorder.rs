@@ -30,6 +30,8 @@ pub(crate) struct Recorder {
     pub shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
     /// The subquery that each column stands for, and whether it is under ALL, whose value is the column's negation.
     pub subqueries: HashMap<ColumnId, (*const ast::Expr, bool)>,
+    /// The types of rows whose fields go by aliases, which a rename of a column leaves alone.
+    pub aliased_rows: Vec<model::Type>,
     /// Each FROM item, before its alias is applied.
     pub sources: HashMap<*const ast::FromItem, Source>,
     pub usings: HashMap<*const ast::JoinConstraint, Using>,

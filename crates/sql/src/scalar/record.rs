@@ -93,13 +93,12 @@ impl Binder<'_> {
             return Ok(source.fields[0].column.into());
         }
         let mut fields: Vec<_> = source.fields.iter().map(|field| (field.name.clone(), field.column.into())).collect();
+        // That of the relation, if the fields go by aliases.
         let mut heading = None;
-        if let WholeRow::OfResult(id) = source.row
-            && self.taken_apart != Some(std::ptr::from_ref(node))
-        {
+        if let WholeRow::OfResult(id) = source.row {
             let columns = self.catalog.row_columns(id)?;
             let has_aliases = fields.iter().zip(columns.iter()).any(|((name, _), column)| *name != column.name);
-            if has_aliases && self.row_reading.is_earlier() {
+            if has_aliases && (self.taken_apart == Some(std::ptr::from_ref(node)) || self.row_reading.is_earlier()) {
                 heading =
                     Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained()))));
             } else {
@@ -111,6 +110,7 @@ impl Binder<'_> {
         let mut record = self.record_of(fields, relation)?;
         if let (Some(heading), Expr::Call { args, .. }) = (heading, &mut record) {
             args[0] = heading;
+            self.record_aliased_row(record.ty());
         }
         if source.outer_joins == 0 {
             return Ok(record);

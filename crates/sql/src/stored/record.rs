@@ -139,8 +139,16 @@ impl Binder<'_> {
     /// Notes the type of a value whose fields a step takes.
     pub fn record_row_type(&mut self, step: &ast::Access, row: &Expr) {
         if let Some(relation) = self.shape_of(row.ty()).and_then(|shape| shape.relation) {
-            self.record(|recorder| _ = recorder.row_types.insert(step, relation));
+            self.record(|recorder| {
+                if !recorder.aliased_rows.contains(&row.ty()) {
+                    recorder.row_types.insert(step, relation);
+                }
+            });
         }
+    }
+
+    pub fn record_aliased_row(&mut self, ty: model::Type) {
+        self.record(|recorder| recorder.aliased_rows.push(ty));
     }
 
     /// Notes that a definition shows a column, which may be one that only a primary key allows beside a grouping.

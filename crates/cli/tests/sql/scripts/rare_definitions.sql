@@ -34,7 +34,11 @@ SELECT (x).name, (x).id FROM shippers() x (name, id);
 SELECT (y).name FROM (SELECT x AS y FROM shippers() x (a, b) UNION ALL SELECT s FROM shipper s) q;
 CREATE VIEW taken_apart AS SELECT (x).b AS called, (x).* FROM shippers() x (a, b);
 CREATE VIEW swapped AS SELECT (x).name, (x).id FROM shippers() x (name, id);
-SELECT * FROM taken_apart, swapped;
+CREATE VIEW partly_aliased AS SELECT (x).a, (x).name FROM shippers() x (a);
+SELECT * FROM taken_apart, swapped, partly_aliased;
+ALTER TABLE shipper RENAME name TO title;
+SELECT * FROM taken_apart, swapped, partly_aliased;
+ALTER TABLE shipper RENAME title TO name;
 
 SET quote_all_identifiers = on;
 SELECT quote_ident(name), quote_ident(lower(name)), format('%I', 'a') FROM shipper;
