@@ -6,12 +6,13 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
+use model::version::{self, FormatVersion};
 use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Field, Source, WholeRow};
+use crate::scope::{Field, RowReading, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 
@@ -41,6 +42,10 @@ pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
     }
     let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
     Arc::new(Table { partitioning, ..Table::clone(table) })
+}
+
+pub(crate) fn have_types_of(fields: &[Field], view: &View) -> bool {
+    fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
 }
 
 impl Binder<'_> {
@@ -203,7 +208,11 @@ impl Binder<'_> {
         }
         columns.push((segment_id, ScanColumn::SegmentId));
         let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
-        if table.partitioning.is_declared() || self.catalog.partition(table.id).is_some() {
+        // An earlier build could not read a view that names the `tableoid` of any other table.
+        if table.partitioning.is_declared()
+            || self.catalog.partition(table.id).is_some()
+            || version::allows(FormatVersion::V3)
+        {
             let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
             columns.push((column, ScanColumn::PartitionId));
             hidden.push(Field { name: "tableoid".to_owned(), column });
@@ -235,7 +244,14 @@ impl Binder<'_> {
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
-        let rows = self.apart(|binder| binder.unrecorded(bind));
+        let outer_reading = std::mem::take(&mut self.row_reading);
+        let mut rows = self.apart(|binder| binder.unrecorded(bind));
+        let has_its_types = |(_, fields): &(Logical, Vec<Field>)| have_types_of(fields, view);
+        if self.row_reading == RowReading::Current && !rows.as_ref().is_ok_and(has_its_types) {
+            self.row_reading = RowReading::Earlier;
+            rows = self.apart(|binder| binder.unrecorded(bind)).ok().filter(has_its_types).map_or(rows, Ok);
+        }
+        self.row_reading = outer_reading;
         self.views.pop();
         rows
     }

@@ -101,6 +101,7 @@ impl Binder<'_> {
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value);
+        self.record_subquery(expr, &value);
         Ok(self.sharing_keys(expr, value))
     }
 
@@ -109,7 +110,7 @@ impl Binder<'_> {
     fn check_object_names(&self, expr: &Expr, depth: u8) -> Result<()> {
         match expr {
             Expr::Cast { input, to: Type::Reg(_), .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {
-                expr::evaluate_constant(expr, self.environment.context()).map(drop)
+                self.evaluate_constant(expr.clone()).map(drop)
             }
             _ if depth == 0 => Ok(()),
             Expr::Cast { input, .. } if matches!(**input, Expr::Cast { to: Type::Reg(_), .. }) => {
@@ -281,7 +282,11 @@ impl Binder<'_> {
         let operand = match operand {
             Some(operand) => {
                 let operand = resolve_unknown(self.scalar(operand)?)?;
-                Some(self.evaluated_once(operand))
+                // PostgreSQL casts a stand-in for the operand to text, so a key that casts the operand is not found here.
+                let may_be_cast = self.level().written_keys.iter().any(|key| matches!(key.syntax, ast::Expr::Cast(..)));
+                let is_shielded =
+                    may_be_cast && matches!(operand, Expr::Column(it) if matches!(it.ty, Type::Varchar(_)));
+                Some(if is_shielded { Expr::Coalesce(vec![operand]) } else { self.evaluated_once(operand) })
             }
             None => None,
         };

@@ -38,3 +38,31 @@ SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amoun
 CREATE FUNCTION cents_or_null(amount text) RETURNS numeric LANGUAGE plpgsql AS
     $$ BEGIN RETURN amount::numeric(38, 2); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
 SELECT cents_or_null('1e40'), cents_or_null('1e36'), cents_or_null('1.005');
+
+-- What a product loses to its 38 digits is kept for the next step, so what is equal in exact arithmetic is equal here.
+CREATE VIEW weighed AS SELECT id, lane, kg + id % 7 AS kg, rate FROM rated JOIN shipment USING (id, lane);
+CREATE TABLE kept AS SELECT * FROM weighed;
+SELECT lane, sum(rate * kg) / sum(kg) = min(rate), sum(rate * kg) / nullif(sum(kg), 0) - max(rate) = 0 FROM weighed GROUP BY lane ORDER BY lane;
+SELECT count(*) FROM (SELECT sum(kg * rate) AS cost, sum(kg) AS kg, min(rate) AS rate FROM kept GROUP BY lane) s WHERE cost / kg <> rate;
+SELECT count(*) FROM (SELECT rate, sum(rate * kg) OVER w / sum(kg) OVER w AS mean FROM weighed WINDOW w AS (PARTITION BY lane)) s WHERE rate <> mean;
+SELECT count(*) FROM weighed WHERE rate * kg / kg <> rate OR (rate + 1000000) - 1000000 <> rate OR rate * (kg + 1) <> rate * kg + rate;
+SELECT count(*) FROM weighed w JOIN kept k USING (id) WHERE w.rate * w.kg = k.rate * k.kg;
+SELECT count(*) FROM (SELECT lane, sum(rate * kg) / sum(kg) AS rate FROM kept GROUP BY lane) s JOIN weighed USING (lane, rate);
+SELECT count(*) FROM (SELECT lane, sum(DISTINCT rate * kg) / sum(DISTINCT kg) AS rate FROM kept GROUP BY lane) s JOIN weighed USING (lane, rate);
+SELECT count(*), sum(rate - rate::text::numeric) = 0 FROM weighed WHERE rate = rate::text::numeric AND rate - rate::text::numeric = 0;
+SELECT round(1e30 / 7 / 3 + 1, 6), round(1e21 / 7.000000000000000001 * 1000000, 6);
+
+-- Whole quotients, and what they leave, agree with sums and products.
+SELECT count(*) FROM (SELECT rate, rate * kg AS cost FROM weighed) s
+WHERE floor(cost - cost % 1) <> trunc(cost) OR cost - trunc(cost) <> cost % 1 OR floor((cost - cost % 0.05) * 20) <> div(cost, 0.05)
+    OR div(-cost, 7) * 7 + -cost % 7 <> -cost OR div(rate * 5, rate) <> 5 OR cost * 3 % cost <> 0;
+
+-- An array and a row keep all of it too.
+CREATE TABLE listed AS SELECT lane, array_agg(rate * kg ORDER BY id) || NULL::numeric AS costs, sum(rate * kg) AS total FROM weighed GROUP BY lane;
+SELECT count(*), sum(cardinality(costs)) FROM listed WHERE total = (SELECT sum(cost) FROM unnest(costs) cost) AND costs = costs[1:1] || costs[2:];
+SELECT count(*) FROM weighed WHERE (ARRAY[1, rate, NULL])[2] * kg <> rate * kg OR (row(rate, kg, 'x'::text)).f1 * kg <> rate * kg
+    OR ARRAY[rate] <> ARRAY[rate::text::numeric] OR array_position(ARRAY[NULL, rate / 3, rate], rate::text::numeric) <> 3;
+
+-- Rates that come back from text, as those of a dump do, can still be added and multiplied.
+CREATE TABLE reloaded AS SELECT lane, kg, rate::text::numeric AS rate, (rate * kg)::text::numeric AS cost FROM weighed;
+SELECT lane, round(sum(cost), 6), round(avg(rate), 10), round(sum(rate * kg), 6), round(max(rate * rate + 1000000), 6) FROM reloaded GROUP BY lane;
