@@ -201,5 +201,37 @@ fn runtime(name: &str, threads: usize) -> Builder {
 
 /// Dropping a runtime would wait for its threads, which may be stuck on the very disk that failed.
 fn abandon(runtime: Runtime) {
+    // Tokio stops a query's worker that still uses one of its timers by a panic, which is no bug to report.
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !panic.payload_as_str().is_some_and(|message| message.ends_with("but it is being shutdown.")) {
+            usual(panic);
+        }
+    }));
     runtime.shutdown_background();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_outlives_its_runtime_reports_no_bug_but_its_own() {
+        static REPORTS: AtomicUsize = AtomicUsize::new(0);
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| match std::thread::current().name() {
+            Some("late worker") => _ = REPORTS.fetch_add(1, Relaxed),
+            _ => usual(panic),
+        }));
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let handle = runtime.handle().clone();
+        abandon(runtime);
+        let fails = |work: Box<dyn FnOnce() + Send>| {
+            std::thread::Builder::new().name("late worker".into()).spawn(work).unwrap().join().is_err()
+        };
+        assert!(fails(Box::new(move || handle.block_on(async { tokio::time::sleep(SHRINK_AFTER).await }))));
+        assert_eq!(REPORTS.load(Relaxed), 0);
+        assert!(fails(Box::new(|| panic!("a real bug"))));
+        assert_eq!(REPORTS.load(Relaxed), 1);
+    }
 }
