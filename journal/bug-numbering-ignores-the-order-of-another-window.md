@@ -1,9 +1,11 @@
-# Numbering ignores the order of another window (open)
+# Numbering ignores the order of another window
 
-**Shows.** `row_number() OVER ()` ignores an order that comes only from another window's ORDER BY, in its own query or in a large subquery.
+**How it showed.** `row_number() OVER ()` ignored an order that came only from another window's ORDER BY. So did LIMIT, `string_agg` and a serial column.
 
-**Likely cause.** `RowOrders` (crates/plan/src/order.rs) passes an order through a window, but does not count the window's own sort as one.
+**Cause.** `RowOrders` did not count a window's own sort as an order. And the windows of one query were computed as they were written, not in PostgreSQL's order.
 
-**History.** The build before the recent fixes was wrong here too. A small subquery comes out right, and a large one does not. No fix has been tried.
+**Fix.** Such rows are `RowOrder::Windowed`, which [every reader](written-order.md) but the client keeps. The binder sorts a query's windows as PostgreSQL does.
 
-**Test.** `wrong/numbering-ignores-the-order-of-another-window.sql`, an expected failure.
+**Cost.** A limit above a window is now a top-N, and its rows draw from a sequence on one segment.
+
+**Test.** `wrong/numbering-ignores-the-order-of-another-window.sql`, `scripts/order_of_joins_and_windows.sql`.

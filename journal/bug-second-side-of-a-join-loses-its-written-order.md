@@ -1,9 +1,12 @@
-# The second side of a join loses its written order (open)
+# The second side of a join loses its written order
 
-**Shows.** `lookup JOIN sorted_view` loses the view's order, although `sorted_view JOIN lookup` keeps it. PostgreSQL hashes the small table and keeps it in both.
+**How it showed.** `lookup JOIN sorted_view` lost the view's order, although `sorted_view JOIN lookup` kept it. So did `sorted_view RIGHT JOIN lookup` and a full join.
 
-**Cause.** `RowOrders` (crates/plan/src/order.rs) passes on only the order of a join's first side.
+**Cause.** `RowOrders` passed on only the order of a join's first side.
 
-**History.** The build before the recent fixes was wrong here too. PostgreSQL's order depends on which side it hashes, so keeping only the first side's was a choice. No fix has been tried.
+**Fix.** If only the second side is sorted, the join has its order. Rows that have no partner on the sorted side come last, as from PostgreSQL's hash join.
+A first side that may be endless is not sorted for that.
 
-**Test.** `wrong/second-side-of-a-join-loses-its-written-order.sql`, an expected failure.
+**Cost.** A limit or the client that reads such a join now sorts it, even if the sorted side is the small one, which PostgreSQL would have hashed.
+
+**Test.** `wrong/second-side-of-a-join-loses-its-written-order.sql`, `scripts/order_of_joins_and_windows.sql`.

@@ -1,9 +1,11 @@
-# Sorted LATERAL rows of equal arguments are interleaved (open)
+# Sorted LATERAL rows of equal arguments are interleaved
 
-**Shows.** If two left rows give a sorted LATERAL subquery equal arguments, their rows are interleaved: 3,3,2,2,1,1 for PostgreSQL's 3,2,1,3,2,1.
+**How it showed.** If two left rows gave a sorted LATERAL subquery equal arguments, their rows came as 3,3,2,2,1,1 for PostgreSQL's 3,2,1,3,2,1.
 
-**Likely cause.** crates/planner/src/written_order sorts by the arguments and then by the subquery's keys, and nothing tells such left rows apart.
+**Cause.** The keys were the arguments and then the subquery's own, and nothing told such left rows apart.
 
-**History.** The build before the recent fixes was wrong here too. No fix has been tried.
+**Fix.** The left rows are numbered within each value of the arguments, which needs no single site. The sides of a product are numbered apart, so that a WHERE can still join them.
 
-**Test.** `wrong/sorted-lateral-rows-of-equal-arguments-are-interleaved.sql`, an expected failure.
+**Cost.** One more window, if something reads the order.
+
+**Test.** `wrong/sorted-lateral-rows-of-equal-arguments-are-interleaved.sql`, `scripts/order_of_joins_and_windows.sql`.

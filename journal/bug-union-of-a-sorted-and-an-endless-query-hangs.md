@@ -4,6 +4,6 @@
 
 **Cause.** The limit sorts the whole union.
 
-**Fix.** Each input that has a recursion is filtered and limited first. A subquery or a volatile WHERE between the union and the limit still keeps it from ending.
+**Fix.** Each input that has a recursion is filtered and limited first. A volatile WHERE between the union and the limit still keeps it from ending.
 
 **Test.** `scripts/written_order.sql`.

@@ -13,8 +13,10 @@ Now `plan::RowOrders` says which rows have an order, and one pass (`planner::wri
 | a window function that tells peers apart, and so DISTINCT ON | more sort keys, in a window of its own |
 | another sort | more sort keys |
 
-An order passes filters, projections, limits, subqueries, windows, sets, LATERAL, a join with one row, the first side of an inner or left join, UNION ALL, WITH and RETURNING.
-It does not pass a grouping, DISTINCT, a full join or the second side of a join, where PostgreSQL's own order depends on its plan.
+An order passes filters, projections, limits, subqueries, windows, sets, LATERAL, a join with one row, any other join, UNION ALL, WITH and RETURNING.
+If both sides of a join are sorted, it is the first side's. It does not pass a grouping or DISTINCT, where PostgreSQL's own order depends on its plan.
+
+A window's ORDER BY is an order too, for every reader but the client, who did not ask for it. It breaks the ties only of a sort or a window whose keys it begins with.
 
 | Instead | Why not |
 | --- | --- |
@@ -30,4 +32,3 @@ An INSERT with RETURNING or ON CONFLICT numbers its rows with a window if they h
 ## Not kept
 
 A window with a volatile key takes peers in any order.
-Beneath a left side without an order, the LATERAL rows of left rows that have equal arguments are interleaved.

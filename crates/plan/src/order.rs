@@ -17,9 +17,15 @@ pub enum RowOrder {
     Unspecified,
     /// That in which a series, an array, a VALUES list or a recursion makes its rows.
     Positional,
+    /// That into which a window with an ORDER BY sorts its rows. Nobody asked for it of the result, so the client does not
+    /// get it, and it breaks only the ties of keys that it begins with.
+    Windowed,
     /// That of an ORDER BY.
     Written,
 }
+
+/// Only the first rows of a longer series can be meant, for a limit or a cursor to take.
+const LONGEST_SORTED_SERIES: u128 = 999_999_999;
 
 /// Knows the order of a plan's CTEs, and so can tell that of any of its nodes.
 #[derive(Default)]
@@ -50,7 +56,7 @@ impl RowOrders {
     /// A CTE that is defined outside the plan is taken to be sorted.
     pub fn of(&self, node: &Logical) -> RowOrder {
         use RowOrder::*;
-        let only_written = |order| if order == Written { Written } else { Unspecified };
+        let only_sorted = |order| if order == Positional { Unspecified } else { order };
         match node {
             Logical::Sort { .. } | Logical::Limit { .. } if node.has_at_most_one_row() => Unspecified,
             Logical::Sort { input, keys } if keys.is_empty() && self.of(input) == Unspecified => Unspecified,
@@ -58,31 +64,35 @@ impl RowOrders {
             Logical::Values { rows, .. } if rows.len() > 1 => Positional,
             Logical::Series { input, .. } if input.has_at_most_one_row() => Positional,
             Logical::Window { window, .. } if window.has_volatile_keys() => Unspecified,
+            Logical::Window { input, window } if !window.order_by.is_empty() && !input.has_at_most_one_row() => {
+                self.of(input).max(Windowed)
+            }
             Logical::Filter { input, .. }
             | Logical::Project { input, .. }
             | Logical::Limit { input, .. }
             | Logical::Series { input, .. }
             | Logical::Window { input, .. }
             | Logical::With { body: input, .. } => self.of(input),
-            Logical::Insert { input, .. } => only_written(self.of(input)),
+            Logical::Insert { input, .. } => only_sorted(self.of(input)),
             // It may be endless, so it is not sorted for a limit or for the client. It gives them its rows as they come.
-            Logical::Recursive { seed: (seed, _), .. } if self.of(seed) == Written => Positional,
+            Logical::Recursive { seed: (seed, _), .. } if self.of(seed) >= Windowed => Positional,
             Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),
             Logical::UnionAll { inputs, .. } => {
-                only_written(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))
+                only_sorted(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))
             }
-            Logical::Join { kind: JoinKind::Full, .. } => Unspecified,
-            Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => {
-                if left.has_at_most_one_row() {
-                    return self.of(right);
-                }
+            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left | JoinKind::Full), left, right, .. } => {
                 let of_left = self.of(left);
-                if right.has_at_most_one_row() {
-                    return of_left;
+                let of_right = self.of(right);
+                match kind {
+                    JoinKind::Full if of_left.max(of_right) == Written && !may_be_endless(node) => Written,
+                    JoinKind::Full => Unspecified,
+                    _ if left.has_at_most_one_row() => of_right,
+                    _ if right.has_at_most_one_row() => of_left,
+                    _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
+                    // PostgreSQL keeps the order of the side that probes. If only one side is sorted, that one is meant.
+                    _ if of_right == Written && !may_be_endless(left) => Written,
+                    _ => only_sorted(of_left),
                 }
-                let of_either = only_written(of_left.max(self.of(right)));
-                // PostgreSQL keeps the order of the side that probes, which people write first.
-                if of_either == Unspecified || is_lateral(left, right) { of_either } else { only_written(of_left) }
             }
             Logical::Join { left, .. } => self.of(left),
             Logical::Scan(_)
@@ -102,6 +112,20 @@ fn is_lateral(left: &Logical, right: &Logical) -> bool {
     left.outputs().iter().any(|column| free.contains(column))
 }
 
+/// Whether it may have no end but a limit above it, so that it cannot be sorted.
+fn may_be_endless(node: &Logical) -> bool {
+    match node {
+        Logical::Limit { limit: Some(_), .. }
+        | Logical::Sort { .. }
+        | Logical::Aggregate { .. }
+        | Logical::GroupingSets { .. } => false,
+        Logical::Recursive { .. } => true,
+        Logical::Series { series, .. } if series.is_endless() => true,
+        Logical::With { body, .. } => may_be_endless(body),
+        _ => node.inputs().into_iter().any(may_be_endless),
+    }
+}
+
 impl Logical {
     /// The order of a whole plan's rows.
     pub fn row_order(&self) -> RowOrder {
@@ -116,6 +140,17 @@ impl Logical {
 }
 
 impl Series {
+    /// Whether it is too long to be read to its end.
+    pub fn is_endless(&self) -> bool {
+        let integer = |bound: &Expr| match bound {
+            Expr::Literal(value, ty) if ty.is_integer() => value.as_int(),
+            _ => None,
+        };
+        let steps =
+            || integer(&self.stop)?.abs_diff(integer(&self.start)?).checked_div(integer(&self.step)?.unsigned_abs());
+        steps().is_some_and(|steps| steps >= LONGEST_SORTED_SERIES)
+    }
+
     /// A key that rises along the series, whichever way it steps.
     pub fn distance_from_start(&self) -> Result<SortKey> {
         let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);

@@ -2,8 +2,9 @@
 //!
 //! A plan goes through these steps, in the order in which to read them:
 //!
-//! 1. [`constant_errors`] fails on the likes of `1/0`, [`written_order`] gives the order of a subquery to whatever reads
-//!    it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
+//! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have
+//!    enough, [`written_order`] gives the order of a subquery to whatever reads it,
+//!    and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -42,6 +43,7 @@ mod outline;
 mod path;
 mod place;
 mod planned;
+mod recursion_limits;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
@@ -97,6 +99,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
     rewrite::carry_only_changes(&mut root, &context.rules);
+    recursion_limits::end_recursions(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);
     let root = decorrelate::decorrelate(root, &wanted, &mut columns, context, options)?;
     let root = rewrite::rewrite(root, &wanted, &mut columns, context);

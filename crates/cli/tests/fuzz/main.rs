@@ -3,6 +3,7 @@
 //! A seed decides a [round](round): its cluster, tables, switches and statements. Each statement has exactly one
 //! right answer, which for some is [an error](errors). One on which the systems differ is shrunk, and printed with its
 //! seed and a script. Rules are disabled at random, and a long run fails unless it sees every rule fire.
+//! A round ends with statements that read [a subquery's order and count their calls](ordered).
 //!
 //! ```text
 //! FUZZ_SEED=1000 FUZZ_ROUNDS=220 cargo test --workspace --test fuzz -- --nocapture
@@ -23,6 +24,7 @@ mod errors;
 mod fallible;
 mod from;
 mod kind;
+mod ordered;
 mod overflow;
 mod partitions;
 mod patterns;
@@ -76,12 +78,13 @@ async fn random_statements_give_postgresqls_answers() {
     println!("{tally}");
     println!("FUZZ seeds {first}..{}: {}", first + rounds, tally.summary());
     assert!(tally.findings.is_empty(), "{}", tally.findings.join("\n\n"));
-    let statements = rounds * round::STATEMENTS;
+    let (unordered, ordered) = round::statements();
+    let statements = rounds * (unordered + ordered);
     let answers = tally.total("agreed: queries") + tally.total("agreed: writes");
     assert!(answers >= statements * 8 / 10, "too few answers were compared");
     // Each of these went away when every rule was enabled, or PostgreSQL was shown to fail in the same way.
     assert!(tally.total("tolerated") <= statements / 100, "too many statements failed on Ledgerline alone");
-    if rounds >= ROUNDS_TO_REACH_EVERY_RULE {
+    if rounds >= ROUNDS_TO_REACH_EVERY_RULE && unordered > 0 {
         assert_eq!(tally.unreached_rules(), model::RuleSet::default(), "these rules never fired");
     }
 }

@@ -10,6 +10,7 @@ use testbed::{Reply, RoundTrip, Wire, difference, view_round_trip};
 use crate::dice::{Dice, Part};
 use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
+use crate::ordered::{self, Streams};
 use crate::overflow::{self, Proof};
 use crate::patterns::lookups;
 use crate::query::{FENCE, digest};
@@ -17,7 +18,9 @@ use crate::scope::Scope;
 use crate::tables::{Table, tables};
 use crate::tally::{OVER_38_DIGITS, Tally, UNNEEDED_OVERFLOW};
 
-pub const STATEMENTS: usize = 500;
+const STATEMENTS: usize = 500;
+/// So many [`ordered`] ones follow them.
+const ORDERED_STATEMENTS: usize = 100;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
 const STATEMENTS_PER_PROBING: usize = 100;
@@ -43,6 +46,11 @@ const EXPLAINED_PERCENT: usize = 10;
 const VIEWS_ONE_IN: usize = 25;
 const MOST_FINDINGS: usize = 5;
 
+/// How many statements of each sort a round has. `FUZZ_STATEMENTS=0` leaves only the ordered ones.
+pub fn statements() -> (usize, usize) {
+    (crate::variable("FUZZ_STATEMENTS", STATEMENTS), crate::variable("FUZZ_ORDERED_STATEMENTS", ORDERED_STATEMENTS))
+}
+
 pub struct Round {
     seed: u64,
     ours: Wire,
@@ -54,6 +62,8 @@ pub struct Round {
     /// What it takes to get here again.
     history: Vec<String>,
     disabled: RuleSet,
+    /// Whether it has come to its [`ordered`] statements.
+    is_ordered: bool,
 }
 
 struct Statement {
@@ -69,6 +79,8 @@ struct Statement {
 /// See [`crate::errors`].
 enum Purpose {
     Answer,
+    /// An answer whose rows must come in order, although no ORDER BY of its own says so.
+    OrderedAnswer,
     Mistake(Mistake),
     /// If PostgreSQL fails on the statement but answers this query, it has met the trap, as any plan must.
     /// A write has none, since nothing else in it can fail.
@@ -125,10 +137,15 @@ impl Round {
             tables: tables(&dice),
             history: Vec::new(),
             disabled: RuleSet::default(),
+            is_ordered: false,
         };
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
-        for number in 0..STATEMENTS {
+        let (unordered, ordered) = statements();
+        for number in 0..unordered + ordered {
+            if number == unordered {
+                round.load_for_ordered().await;
+            }
             if number % STATEMENTS_PER_SETTINGS == 0 {
                 round.disabled = disabled_rules(&dice);
                 switches = settings(&dice, round.disabled);
@@ -176,12 +193,25 @@ impl Round {
         }
     }
 
+    async fn load_for_ordered(&mut self) {
+        self.is_ordered = true;
+        must(&mut self.reference, "SET statement_timeout = 0").await;
+        for (sql, clause) in ordered::schema(&Dice::new(self.seed.rotate_left(16), &[])) {
+            must(&mut self.reference, &sql).await;
+            let sql = format!("{sql} {clause}");
+            must(&mut self.ours, &sql).await;
+            self.history.push(sql);
+        }
+        must(&mut self.reference, &format!("RESET statement_timeout; {}", ordered::REFERENCE_SETTINGS)).await;
+    }
+
     async fn try_one(&mut self, seed: u64, switches: &str, tally: &mut Tally) {
         let statement = self.statement(seed, &[]);
         match self.compare(&statement, statement.commits).await {
             Outcome::Agreed { has_rows } => {
                 tally.count(match (&statement.purpose, &statement.check) {
                     (Purpose::Mistake(_), _) => "agreed: statements that were only prepared",
+                    _ if self.is_ordered => "agreed: queries and writes that read an order",
                     (_, Some(_)) => "agreed: writes",
                     (_, None) => "agreed: queries",
                 });
@@ -281,6 +311,17 @@ impl Round {
 
     fn statement(&self, seed: u64, pruned: &[Part]) -> Statement {
         let dice = Dice::new(seed, pruned);
+        if self.is_ordered {
+            let (sql, is_in_order) = Streams::new(&dice).statement();
+            return Statement {
+                sql: format!("{}; {sql}", ordered::RESET),
+                check: Some(ordered::CHECK.to_owned()),
+                commits: false,
+                purpose: if is_in_order { Purpose::OrderedAnswer } else { Purpose::Answer },
+                is_explained: false,
+                parts: dice.parts(),
+            };
+        }
         let most_rows = match dice.below(100) {
             0..30 => 50.0,
             30..55 => 120.0,
@@ -366,7 +407,7 @@ impl Round {
     }
 
     async fn compare_answers(&mut self, sql: &str, purpose: &Purpose) -> Outcome {
-        let expected = self.reference.query(&sql.replace(FENCE, "OFFSET 0")).await;
+        let expected = self.reference.query(&ordered::for_reference(&sql.replace(FENCE, "OFFSET 0"))).await;
         if let Some((code, message)) = error(&expected)
             && (says_nothing_of_the_statement(code) || loses_track_of_using(message))
         {
@@ -390,7 +431,11 @@ impl Round {
             Some((code, message)) => Outcome::Differed(format!("Ledgerline: {code} {message}")),
             None => {
                 let has_rows = expected.iter().any(|reply| matches!(reply, Reply::Row(_)));
-                let order_decider = if sql.starts_with("BEGIN") { "" } else { sql };
+                let order_decider = match purpose {
+                    Purpose::OrderedAnswer => "ORDER BY",
+                    _ if sql.starts_with("BEGIN") => "",
+                    _ => sql,
+                };
                 difference(order_decider, &expected, &got).map_or(Outcome::Agreed { has_rows }, Outcome::Differed)
             }
         }
@@ -413,7 +458,7 @@ impl Round {
             _ if code == "23505" && got.is_none() && !sql.contains("THEN DELETE") => true,
             // Every row that a write stores is checked, in whatever order they come.
             _ if matches!(code, "23502" | "23514") && got.is_none() => true,
-            Purpose::Answer => false,
+            Purpose::Answer | Purpose::OrderedAnswer => false,
             Purpose::Trap { premise: None } => true,
             Purpose::Trap { premise: Some(premise) } => {
                 error(&self.reference.query(&premise.replace(FENCE, "OFFSET 0")).await).is_none()

@@ -10,7 +10,7 @@ use plan::physical::{Motion, Node, Operator, Routing};
 /// It returns `None` if `query` promises an order whose keys were not found.
 pub(crate) fn expose_sort_keys(query: &Logical, root: &mut Node) -> Option<Vec<usize>> {
     let keys = expose(root)?;
-    if keys.is_empty() && query.row_order() != RowOrder::Unspecified {
+    if keys.is_empty() && matches!(query.row_order(), RowOrder::Positional | RowOrder::Written) {
         return None;
     }
     keys.iter().map(|key| root.columns.iter().position(|column| column == key)).collect()

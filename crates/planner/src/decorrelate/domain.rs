@@ -14,8 +14,9 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use model::{Result, SqlError, Type, Value};
+use plan::WindowFunction;
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::gate::rows_that_ask;
@@ -97,6 +98,13 @@ fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], is_exact: bool, kept
     match plan.inputs().into_iter().take(candidates).position(has_all) {
         Some(position) => source_of(plan.inputs_mut().swap_remove(position), columns, is_exact, kept),
         None => plan,
+    }
+}
+
+fn is_recursions_stream(plan: &Logical) -> bool {
+    match plan {
+        Logical::Filter { input, .. } | Logical::Project { input, .. } => is_recursions_stream(input),
+        _ => matches!(plan, Logical::Recursive { .. }),
     }
 }
 
@@ -235,6 +243,12 @@ impl Decorrelator<'_> {
             }
             Logical::Window { input, window } => {
                 let carried = self.push_into(input, domain)?;
+                if window.partition_by.is_empty() && window.order_by.is_empty() && is_recursions_stream(input) {
+                    // The rows are in the order of their rounds only until they are partitioned.
+                    let is_numbering = window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber);
+                    let arrival = is_numbering.then(|| self.number_rows(input).into());
+                    window.order_by.extend(arrival.map(|expr| SortKey { expr, descending: false, nulls_first: false }));
+                }
                 window.partition_by.extend(carried.iter().copied().map(Expr::Column));
                 carried
             }

@@ -43,6 +43,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
+pub use reuse::is_repeatable;
 use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect};
 
 use crate::Options;

@@ -43,7 +43,7 @@ pub(super) fn can_be_copied(plan: &Logical) -> bool {
 }
 
 /// Whether every run of a plan gives the same rows, spelled the same.
-pub(super) fn is_repeatable(plan: &Logical) -> bool {
+pub fn is_repeatable(plan: &Logical) -> bool {
     !plan.is_volatile() && !contains(plan, &may_vary)
 }
 

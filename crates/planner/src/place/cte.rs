@@ -3,7 +3,8 @@
 //! A definition's rows stay on the sites that made them, so its scans have its locus. Definitions are lifted to the
 //! top of the plan and run before whatever reads them: no stage ever waits on another for a shared result.
 //!
-//! A recursion runs on one site. Whatever its step reads besides the last round is brought there once, beforehand.
+//! A recursion runs on one site, which is the coordinator if its step calls a function that only that has. Whatever its
+//! step reads besides the last round is brought there once, beforehand.
 
 use std::rc::Rc;
 
@@ -150,8 +151,9 @@ impl Planner<'_> {
         (mut step, step_columns): (Logical, Vec<Column>),
         distinct: bool,
     ) -> Result<Choices> {
-        let site = self.cluster.worker;
         let (seed_profile, seed) = self.plan(seed)?.into_best();
+        let worker = self.cluster.worker;
+        let site = if asks_coordinator_in_each_round(&step) { Sites::Coordinator } else { worker };
         let seed = self.gather(seed, site, seed_profile.width());
         let round = Profile::unknown(&columns, seed.rows * ROUNDS);
         self.spools.insert(
@@ -161,14 +163,12 @@ impl Planner<'_> {
 
         let depth = self.changing.len();
         self.changing.push(cte);
-        self.lift_unchanging(&mut step)?;
-        let asks = |node: &Logical| node.exprs().into_iter().any(expr::Expr::needs_coordinator);
-        if site != Sites::Coordinator && contains(&step, &asks) {
-            return Err(model::SqlError::unsupported("a system function in the recursive term of a query on tables"));
-        }
+        self.lift_unchanging(&mut step, site)?;
+        self.cluster.worker = site;
         let (_, step) = self.plan(step)?.into_best();
         let step = self.pin(step);
         self.changing.truncate(depth);
+        self.cluster.worker = worker;
 
         let profile = Profile::unknown(&columns, seed.rows + step.rows * ROUNDS);
         let operator = Operator::Recursive { cte, columns, distinct };
@@ -182,7 +182,7 @@ impl Planner<'_> {
     }
 
     /// Replaces each part of a step that is the same in every round by a scan of its rows on the recursion's site.
-    fn lift_unchanging(&mut self, node: &mut Logical) -> Result<()> {
+    fn lift_unchanging(&mut self, node: &mut Logical, site: Sites) -> Result<()> {
         if matches!(node, Logical::Values { rows, .. } if !super::leaves::are_bulk(rows)) {
             return Ok(());
         }
@@ -192,20 +192,20 @@ impl Planner<'_> {
                 if !self.changes(definition) {
                     self.with(*cte, definition.take(), Logical::unit(), self.cluster.worker)?;
                     *node = body.take();
-                    return self.lift_unchanging(node);
+                    return self.lift_unchanging(node, site);
                 }
             }
             if let Logical::With { cte, .. } | Logical::Recursive { cte, .. } = node {
                 self.changing.push(*cte);
             }
-            return node.inputs_mut().into_iter().try_for_each(|input| self.lift_unchanging(input));
+            return node.inputs_mut().into_iter().try_for_each(|input| self.lift_unchanging(input, site));
         }
         // The scan keeps the columns' ids, so the part itself gets new ones.
         let (part, renamed) = node.duplicate(self.columns);
         let cte = self.columns.add_cte();
         let columns = part.outputs();
         let (profile, path) = self.plan(part)?.into_best();
-        let path = self.gather(path, self.cluster.worker, profile.width());
+        let path = self.gather(path, site, profile.width());
         let definition = self.define(cte, columns, profile, path);
         self.definitions.push(definition);
         let columns = node.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
@@ -217,4 +217,10 @@ impl Planner<'_> {
     pub fn is_in_recursion(&self) -> bool {
         !self.changing.is_empty()
     }
+}
+
+/// What reads only tables is the same in every round, and is computed beforehand.
+fn asks_coordinator_in_each_round(step: &Logical) -> bool {
+    let may_change = |node: &Logical| matches!(node, Logical::CteScan { .. } | Logical::Values { .. });
+    contains(step, &|node| node.exprs().into_iter().any(Expr::needs_coordinator) && contains(node, &may_change))
 }

@@ -12,6 +12,7 @@
 //! Invariant: afterwards an order matters only where it is spelled out in the reader, or where the nodes between the
 //! reader and a sort pass their rows on in order.
 
+mod join;
 mod window;
 
 use std::collections::{BTreeMap, HashMap};
@@ -19,20 +20,18 @@ use std::collections::{BTreeMap, HashMap};
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use itertools::Itertools;
 use model::{Type, Value};
-use plan::logical::{CteId, JoinKind, Logical, Series};
+use plan::logical::{CteId, Logical, Series};
 use plan::{Columns, RowOrder, RowOrders};
 
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
-use crate::scalar::{as_literal, columns_of, draws_from_sequence, is_swayed_by_order, size};
-use crate::subquery_joins::{correlated_columns, joins_subquery};
+use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size, substitute};
+use crate::subquery_joins::{is_subquery, joins_subquery};
 
 /// A VALUES list of so few rows draws from a sequence in order without a sort.
 const MOST_UNSORTED_VALUES: usize = 1000;
-/// A longer series draws from a sequence as its rows come.
-const LONGEST_SORTED_SERIES: u128 = 999_999_999;
-/// Nested projections could otherwise double a condition at each level.
-const LARGEST_COPIED_CONDITION: usize = 1000;
+/// Nested projections could otherwise double a condition or a key at each level.
+const LARGEST_COPIED_EXPRESSION: usize = 1000;
 
 pub fn make_explicit(root: &mut Logical, columns: &mut Columns) {
     let mut pass = Pass { orders: RowOrders::within(root), columns, definitions: HashMap::new() };
@@ -73,19 +72,6 @@ fn limits_recursion(node: &Logical) -> bool {
     matches!(node, Logical::Limit { limit: Some(_), .. }) && has_recursion(node)
 }
 
-/// Whether it pairs all rows of two FROM items. The WHERE that joins them could not sink beneath a numbering of its rows.
-fn is_product(node: &Logical) -> bool {
-    match node {
-        Logical::Join { kind, left, right, condition } => {
-            let is_unconditional = *kind == JoinKind::Inner && *condition == Expr::TRUE;
-            let multiplies = !left.has_at_most_one_row() && !right.has_at_most_one_row();
-            is_unconditional && multiplies && correlated_columns(left, right).is_empty() || is_product(left)
-        }
-        Logical::Series { input, .. } => is_product(input),
-        _ => false,
-    }
-}
-
 fn has_recursion(node: &Logical) -> bool {
     contains(node, &|it| matches!(it, Logical::Recursive { .. }))
 }
@@ -97,22 +83,14 @@ fn may_be_shuffled(node: &Logical) -> bool {
         Logical::Values { rows, .. } => rows.len() > MOST_UNSORTED_VALUES,
         _ => matches!(it, Logical::Series { .. } | Logical::Join { .. } | Logical::CteScan { .. }),
     };
+    let is_endless_series = |it: &Logical| matches!(it, Logical::Series { series, .. } if series.is_endless());
     contains(node, &is_shared) && !has_recursion(node) && !contains(node, &is_endless_series)
 }
 
-/// Whether it is so long that only its first rows can be meant, for a limit or a cursor to take.
-fn is_endless_series(node: &Logical) -> bool {
-    let Logical::Series { series, .. } = node else { return false };
-    let integer = |bound: &Expr| as_literal(bound).filter(|_| bound.ty().is_integer())?.as_int();
-    let steps =
-        || integer(&series.stop)?.abs_diff(integer(&series.start)?).checked_div(integer(&series.step)?.unsigned_abs());
-    steps().is_some_and(|steps| steps >= LONGEST_SORTED_SERIES)
-}
-
 /// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end. Only the rows that meet
-/// `condition` count.
+/// `condition` count. This serves those that [`crate::recursion_limits`] could not end, as beneath a volatile filter.
 fn limit_recursions(node: &mut Logical, rows: u64, mut condition: Expr) {
-    if condition.is_volatile() || size(&condition) > LARGEST_COPIED_CONDITION {
+    if condition.is_volatile() || size(&condition) > LARGEST_COPIED_EXPRESSION {
         return;
     }
     match node {
@@ -133,6 +111,27 @@ fn limit_recursions(node: &mut Logical, rows: u64, mut condition: Expr) {
             }
         }
         _ => {}
+    }
+}
+
+/// Whether the keys of the window that last sorted the rows begin with these.
+fn is_windowed_by(node: &Logical, keys: Vec<Expr>) -> bool {
+    match node {
+        _ if keys.is_empty() => true,
+        Logical::Window { input, window } => {
+            let own = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr)).collect_vec();
+            let agree = own.iter().zip(&keys).all(|(own, key)| *own == key);
+            agree && (keys.len() <= own.len() || is_windowed_by(input, keys))
+        }
+        Logical::Project { input, exprs } => {
+            let sources: Vec<_> = keys.iter().map(|key| substitute(key.clone(), exprs)).collect();
+            sources.iter().all(|key| size(key) <= LARGEST_COPIED_EXPRESSION) && is_windowed_by(input, sources)
+        }
+        Logical::Join { kind, left, .. } if is_subquery(kind) => is_windowed_by(left, keys),
+        Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {
+            is_windowed_by(input, keys)
+        }
+        _ => false,
     }
 }
 
@@ -158,6 +157,10 @@ impl Pass<'_> {
         self.orders.of(node) == RowOrder::Written
     }
 
+    fn is_sorted(&self, node: &Logical) -> bool {
+        self.orders.of(node) >= RowOrder::Windowed
+    }
+
     fn is_ordered(&self, node: &Logical) -> bool {
         self.orders.of(node) != RowOrder::Unspecified
     }
@@ -168,6 +171,7 @@ impl Pass<'_> {
         if is_wanted {
             // Otherwise rows that the filter drops would be numbered first.
             filter_before_lateral(node);
+            join::filter_product(node);
         }
         let needs_sorted_input = self.needs_sorted_input(node);
         if let (true, Logical::Limit { input, offset, limit: Some(limit) }) = (needs_sorted_input, &mut *node) {
@@ -205,7 +209,7 @@ impl Pass<'_> {
             Logical::Recursive { seed: (seed, _), step: (step, _), .. } => {
                 // A recursion runs on one site, and outputs its rows as they come.
                 for part in [seed, step] {
-                    _ = if self.is_written(part) { self.sort(part, false) } else { self.visit(part, false) };
+                    _ = if self.is_sorted(part) { self.sort(part, false) } else { self.visit(part, false) };
                 }
                 Vec::from_iter(is_wanted.then(|| ascending(self.number_rows(node, Vec::new()).into())))
             }
@@ -231,7 +235,7 @@ impl Pass<'_> {
     fn needs_sorted_input(&self, node: &Logical) -> bool {
         match node {
             Logical::Limit { input, .. } if counts_rows(node) => match self.orders.of(input) {
-                RowOrder::Written => true,
+                RowOrder::Written | RowOrder::Windowed => true,
                 // The limit of a correlated subquery becomes a window, whose rows may be moved.
                 RowOrder::Positional => !input.free_columns().is_empty(),
                 RowOrder::Unspecified => false,
@@ -239,7 +243,7 @@ impl Pass<'_> {
             Logical::Project { input, .. } | Logical::Filter { input, .. } => {
                 node.exprs().into_iter().any(is_swayed_by_order)
                     && match self.orders.of(input) {
-                        RowOrder::Written => true,
+                        RowOrder::Written | RowOrder::Windowed => true,
                         RowOrder::Positional => {
                             node.exprs().into_iter().any(draws_from_sequence) && may_be_shuffled(input)
                         }
@@ -268,7 +272,13 @@ impl Pass<'_> {
 
     /// PostgreSQL does not sort rows again that are already in the order that it needs.
     fn break_ties(&mut self, input: &mut Logical, keys: &mut Vec<SortKey>) {
-        let earlier = if keys.is_empty() { self.keys(input) } else { self.visit(input, self.is_written(input)) };
+        let breaks_ties = match self.orders.of(input) {
+            RowOrder::Written => true,
+            RowOrder::Windowed => is_windowed_by(input, keys.iter().map(|key| key.expr.clone()).collect()),
+            RowOrder::Positional => keys.is_empty(),
+            RowOrder::Unspecified => false,
+        };
+        let earlier = self.visit(input, breaks_ties);
         append(keys, earlier);
     }
 
@@ -281,30 +291,6 @@ impl Pass<'_> {
     /// The keys of whatever order the rows have.
     fn keys(&mut self, node: &mut Logical) -> Vec<SortKey> {
         self.visit(node, self.is_ordered(node))
-    }
-
-    /// The same, but they tell all rows apart, so that the rows that one becomes stay together.
-    fn keys_without_ties(&mut self, node: &mut Logical) -> Vec<SortKey> {
-        let may_have_ties = self.is_written(node) && !is_product(node);
-        let keys = self.keys(node);
-        if may_have_ties { vec![ascending(self.number_rows(node, keys).into())] } else { keys }
-    }
-
-    fn join(&mut self, kind: &JoinKind, left: &mut Logical, right: &mut Logical) -> Vec<SortKey> {
-        let arguments = correlated_columns(left, right);
-        let follows_right = matches!(kind, JoinKind::Inner | JoinKind::Left)
-            && (left.has_at_most_one_row() || !arguments.is_empty())
-            && self.is_ordered(right);
-        let mut keys = if !follows_right {
-            self.keys(left)
-        } else if self.is_ordered(left) || left.has_at_most_one_row() {
-            self.keys_without_ties(left)
-        } else {
-            self.visit(left, false);
-            arguments.into_iter().map(|argument| ascending(argument.into())).collect()
-        };
-        append(&mut keys, self.visit(right, follows_right));
-        keys
     }
 
     /// Rows go by the number of their input, and then by its keys. Inputs share a column for keys that are alike.

@@ -11,7 +11,7 @@ use model::version::{self, FormatVersion};
 use plan::logical::Logical;
 use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
-use super::{Pass, append, ascending};
+use super::{Pass, append, ascending, is_windowed_by};
 
 type Calls = Vec<(Column, WindowCall)>;
 
@@ -19,15 +19,23 @@ impl Pass<'_> {
     /// As in PostgreSQL, the rows leave in the order of their partitions, then of the window, and then as they came.
     pub(super) fn window(&mut self, node: &mut Logical, is_wanted: bool) -> Vec<SortKey> {
         let Logical::Window { input, window } = node else { unreachable!("the caller matched a window") };
+        let order = self.orders.of(input);
+        let own_keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr));
+        let follows_input = match order {
+            RowOrder::Written => true,
+            RowOrder::Windowed => window.order_by.is_empty() || is_windowed_by(input, own_keys.cloned().collect()),
+            RowOrder::Positional => window.order_by.is_empty() || is_wanted,
+            RowOrder::Unspecified => false,
+        };
+        // Whoever reads these rows must take peers in the order in which the calls did.
         let is_reader = window.calls.iter().any(|(_, call)| tells_peers_apart(call))
             && !window.has_volatile_keys()
-            && match self.orders.of(input) {
-                RowOrder::Written => true,
-                RowOrder::Positional => window.order_by.is_empty(),
-                RowOrder::Unspecified => false,
-            };
-        let earlier = self.visit(input, is_reader || is_wanted);
-        let mut keys: Vec<_> = window.partition_by.iter().cloned().map(ascending).collect();
+            && (follows_input || is_wanted);
+        let earlier = self.visit(input, follows_input && (is_reader || is_wanted));
+        // Partitions ascend, unless their key is among those of the ORDER BY too.
+        let direction = |key: &Expr| window.order_by.iter().find(|it| it.expr == *key).cloned();
+        let mut keys: Vec<_> =
+            window.partition_by.iter().map(|key| direction(key).unwrap_or(ascending(key.clone()))).collect();
         if is_reader {
             let number;
             (*node, number) = self.with_ties_broken(input.take(), window.clone(), earlier);
@@ -104,8 +112,17 @@ impl Pass<'_> {
 
     /// Adds a column that counts all the rows in this order.
     pub(super) fn number_rows(&mut self, node: &mut Logical, order_by: Vec<SortKey>) -> Column {
+        self.number_partitions(node, Vec::new(), order_by)
+    }
+
+    pub(super) fn number_partitions(
+        &mut self,
+        node: &mut Logical,
+        partition_by: Vec<Expr>,
+        order_by: Vec<SortKey>,
+    ) -> Column {
         let (number, call) = self.row_number();
-        let window = Window { order_by, calls: vec![(number, call)], ..Window::default() };
+        let window = Window { partition_by, order_by, calls: vec![(number, call)], ..Window::default() };
         *node = Logical::Window { input: Box::new(node.take()), window };
         number
     }

@@ -69,6 +69,10 @@ impl Targets {
         }
     }
 
+    pub fn sort_keys(&self) -> Vec<Expr> {
+        self.order_by.iter().map(|key| key.sort_key(&self.exprs).expr).collect()
+    }
+
     fn is_key(&self, target: usize) -> bool {
         let is_distinguished = match &self.distinct {
             Distinct::No => false,

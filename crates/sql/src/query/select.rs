@@ -7,6 +7,7 @@
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::Modifier;
+use plan::Window;
 use plan::logical::Logical;
 
 use super::Rows;
@@ -20,6 +21,21 @@ use crate::syntax::{ast, syntax_error};
 const MAX_OUTPUTS: usize = 1664;
 
 type Outputs = Vec<(String, Expr)>;
+
+/// Puts windows in the order in which PostgreSQL computes them, since each takes its peers as the one before left them.
+/// It numbers the keys as it meets them, from those of ORDER BY on. The window with the later key comes first, and one
+/// whose keys begin another's comes after that.
+fn sort_windows(windows: &mut [Window], mut met: Vec<Expr>) {
+    for window in windows.iter() {
+        met.extend(window.order_by.iter().map(|key| &key.expr).chain(&window.partition_by).cloned());
+    }
+    let number = |key: &Expr| met.iter().position(|other| other == key);
+    windows.sort_by_cached_key(|window| {
+        let partition_by = window.partition_by.iter().map(|key| (number(key), false, false));
+        let order_by = window.order_by.iter().map(|key| (number(&key.expr), key.descending, key.nulls_first));
+        std::cmp::Reverse(partition_by.chain(order_by).collect::<Vec<_>>())
+    });
+}
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
@@ -84,6 +100,7 @@ impl Binder<'_> {
                 }
             }
             plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
+            sort_windows(&mut windows, targets.sort_keys());
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }

@@ -1,0 +1,534 @@
+//! Ends a recursion once the limits that read it have their rows.
+//!
+//! PostgreSQL makes a recursion's rows as they are asked for, so people write one without an end and put a LIMIT on it. Here
+//! that works by itself only while the rows stream to the limit. They do not if they are stored for several readers, made for
+//! all outer rows at once, or sorted.
+//!
+//! So each limit states a [`Demand`], which is passed down to the recursion. Each round then has one more row, its *tally*,
+//! which counts for each demand the rows that have reached the limit so far. It is made by a copy of the nodes between the
+//! recursion and the limit. A round is followed by another only while some count is short. All this is an ordinary plan, so
+//! a correlated recursion gets a tally for each outer value when it is decorrelated.
+//!
+//! Invariant: a recursion is cut only between rounds, and its rows are then sorted in the order in which they were made. So
+//! every limit takes the rows that it would have taken from the whole.
+
+use std::collections::HashMap;
+
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use itertools::Itertools;
+use model::Type;
+use plan::logical::{CteId, JoinKind, Logical};
+use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
+
+use crate::decorrelate::is_repeatable;
+use crate::rewrite::contains;
+use crate::scalar::{ColumnSet, any, ids, rename};
+use crate::subquery_joins::{correlated_columns, is_subquery};
+
+/// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
+const MOST_DEMANDS: usize = 32;
+const MOST_COPIED_NODES: usize = 200;
+
+pub fn end_recursions(root: &mut Logical, columns: &mut Columns) {
+    if contains(root, &is_recursion) {
+        let orders = RowOrders::within(root);
+        Pass { columns, orders, outer: ColumnSet::new(), ctes: HashMap::new() }.visit(root, None);
+    }
+}
+
+/// What one limit needs of a node.
+#[derive(Clone)]
+struct Demand {
+    /// So many rows must reach the limit.
+    rows: Expr,
+    /// The scalar subqueries that `rows` uses.
+    subqueries: Vec<Logical>,
+    /// The nodes that lead from the limit down to here, as far as they can drop or add rows.
+    path: Vec<Hop>,
+    /// Whether something on the way takes all rows before it passes one on.
+    is_blocked: bool,
+    /// Whether a sort stands before the limit. It takes all rows too, unless its input is limited first.
+    is_sorted: bool,
+    /// Whether the path has a join that could be far dearer within the recursion, on its one site and in each round.
+    is_dear: bool,
+}
+
+impl Demand {
+    fn of(rows: Expr, is_blocked: bool) -> Demand {
+        Demand { rows, subqueries: Vec::new(), path: Vec::new(), is_blocked, is_sorted: false, is_dear: false }
+    }
+}
+
+#[derive(Clone)]
+struct Hop {
+    /// Its input on the path has been taken out. A union has none after that.
+    node: Logical,
+    input: usize,
+}
+
+/// `None` if all rows may be needed.
+type Demands = Option<Vec<Demand>>;
+
+struct Pass<'a> {
+    columns: &'a mut Columns,
+    orders: RowOrders,
+    /// The columns of enclosing queries that the node may use.
+    outer: ColumnSet,
+    /// The WITH queries that the node may read, with the demands on those that lead to a recursion.
+    ctes: HashMap<CteId, Demands>,
+}
+
+impl Pass<'_> {
+    fn visit(&mut self, node: &mut Logical, demands: Demands) {
+        match node {
+            Logical::With { cte, definition, body } => {
+                if is_worth_copying(definition) {
+                    self.copy_into_scans(*cte, definition, body);
+                    *node = body.take();
+                    return self.visit(node, demands);
+                }
+                self.ctes.insert(*cte, self.leads_to_recursion(definition).then(Vec::new));
+                self.visit(body, demands);
+                let demands = self.ctes.remove(cte).flatten();
+                self.visit(definition, demands.filter(|demands| !demands.is_empty()));
+            }
+            Logical::CteScan { cte, columns } => {
+                let Some(known) = self.ctes.get_mut(cte) else { return };
+                let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into()));
+                let renaming = Logical::unit().project(names.collect());
+                let stored = |demand| Demand { is_blocked: true, ..demand };
+                let own = demands.and_then(|all| all.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect());
+                let both = known.take().zip(own).map(|(known, own): (_, Vec<_>)| [known, own].concat());
+                *known = both.filter(|all| all.len() <= MOST_DEMANDS);
+            }
+            Logical::Recursive { cte, seed: (seed, _), step: (step, _), .. } => {
+                self.visit(seed, None);
+                self.ctes.insert(*cte, None);
+                self.visit(step, None);
+                self.ctes.remove(cte);
+                let Some(demands) = demands else { return };
+                if self.should_end(node, &demands) {
+                    self.end(node, &demands);
+                } else if !demands.iter().any(|demand| demand.is_blocked) {
+                    return;
+                }
+                self.sort_as_made(node);
+            }
+            Logical::Join { kind, left, right, .. } if demands.is_some() && is_worth_storing(kind, left, right) => {
+                let (definition, renamed) = right.duplicate(self.columns);
+                let cte = self.columns.add_cte();
+                let columns = right.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+                **right = Logical::CteScan { cte, columns };
+                *node = node.take().after(cte, definition);
+                self.visit(node, demands);
+            }
+            _ => {
+                if let Some((demand, counted)) = computed_limit(node) {
+                    return self.visit(counted, Some(vec![demand]));
+                }
+                let outer = self.outer.clone();
+                for position in 0..node.inputs().len() {
+                    if !self.leads_to_recursion(node.inputs()[position]) {
+                        continue;
+                    }
+                    if let (1, Logical::Join { left, .. }) = (position, &*node) {
+                        self.outer.extend(ids(&left.outputs()));
+                    }
+                    let mut input = node.inputs_mut()[position].take();
+                    let below = self.demands_on(node, position, &input, &demands);
+                    self.visit(&mut input, below);
+                    *node.inputs_mut()[position] = input;
+                }
+                self.outer = outer;
+            }
+        }
+    }
+
+    fn leads_to_recursion(&self, node: &Logical) -> bool {
+        contains(node, &|it| match it {
+            Logical::CteScan { cte, .. } => matches!(self.ctes.get(cte), Some(Some(_))),
+            _ => is_recursion(it),
+        })
+    }
+
+    /// What a node needs of the `input` that has been taken out of it.
+    fn demands_on(&self, node: &Logical, position: usize, input: &Logical, demands: &Demands) -> Demands {
+        let first_rows = |rows: u64| {
+            let demand = Demand::of(Expr::bigint(rows.try_into().ok()?), !input.free_columns().is_empty());
+            Some(vec![Demand { is_sorted: self.orders.of(input) >= RowOrder::Windowed, ..demand }])
+        };
+        let is_lateral = match node {
+            Logical::Limit { offset, limit: Some(limit), .. } => return first_rows(offset.checked_add(*limit)?),
+            Logical::Join { kind: JoinKind::Mark { test, .. }, .. } if position == 1 && *test == Expr::TRUE => {
+                return first_rows(1);
+            }
+            Logical::Join { left, .. } if position == 1 => !correlated_columns(left, input).is_empty(),
+            Logical::Join { right, .. } => !correlated_columns(input, right).is_empty(),
+            _ => false,
+        };
+        if let (true, 1, Logical::Join { kind, condition, .. }) = (is_lateral, position, node) {
+            // No left row needs more rows than all together. Its columns are outer ones here, which only a filter may use.
+            let of_one_row = |demand: &Demand| {
+                let only_filters = demand.path.iter().all(|hop| matches!(hop.node, Logical::Filter { .. }));
+                let filter = Logical::Filter { input: Box::new(Logical::unit()), predicate: condition.clone() };
+                let demand = pass(demand.clone(), &filter, 0).filter(|_| *kind == JoinKind::Inner && only_filters)?;
+                Some(Demand { is_dear: true, ..demand })
+            };
+            return demands.as_ref()?.iter().map(of_one_row).collect();
+        }
+        let is_dear = match node {
+            Logical::Join { kind, left, right, .. } => {
+                let other = if position == 0 { right } else { left };
+                is_lateral || !(other.has_at_most_one_row() || *kind == JoinKind::Single)
+            }
+            _ => false,
+        };
+        let below = |demand: &Demand| {
+            let demand = pass(demand.clone(), node, position)?;
+            Some(Demand { is_dear: demand.is_dear || is_dear, ..demand })
+        };
+        demands.as_ref()?.iter().map(below).collect()
+    }
+
+    fn should_end(&self, recursion: &Logical, demands: &[Demand]) -> bool {
+        let own_arguments = ids(&recursion.free_columns());
+        // Such a recursion can be given any work, since it would never have answered.
+        let is_endless = is_plainly_endless(recursion);
+        let is_countable = |demand: &Demand| {
+            let counted = along(&demand.path, no_rows(&recursion.outputs()), false);
+            let counted = with_subqueries(counted, demand.subqueries.clone()).filter(is_null(demand.rows.clone()));
+            let arguments = ids(&counted.free_columns());
+            // A recursion that all outer rows share would be made again for each.
+            let is_shared = own_arguments.is_empty() && !arguments.is_empty();
+            let needs_coordinator = contains(&counted, &|it| it.exprs().into_iter().any(Expr::needs_coordinator));
+            let is_affordable = is_endless || !(demand.is_dear || is_shared || needs_coordinator);
+            self.can_be_copied(&counted) && is_affordable && !(is_shared && recursion.is_volatile())
+        };
+        // A join streams only if it builds its table from the other side, and does not spill.
+        let is_joined = |demand: &Demand| demand.path.iter().any(|hop| matches!(hop.node, Logical::Join { .. }));
+        demands.iter().any(|it| it.is_blocked || it.is_sorted || it.is_dear || is_endless && is_joined(it))
+            && demands.iter().all(is_countable)
+    }
+
+    /// Whether a copy of a plan would have the same rows at the node that is being visited.
+    fn can_be_copied(&self, plan: &Logical) -> bool {
+        let mut defined: Vec<_> = self.ctes.keys().copied().collect();
+        let mut is_in_scope = ids(&plan.free_columns()).is_subset(&self.outer);
+        let mut nodes = 0;
+        plan.visit(&mut |node| {
+            nodes += 1;
+            match node {
+                Logical::With { cte, .. } | Logical::Recursive { cte, .. } => defined.push(*cte),
+                Logical::CteScan { cte, .. } => is_in_scope &= defined.contains(cte),
+                _ => {}
+            }
+        });
+        is_in_scope && nodes <= MOST_COPIED_NODES && is_repeatable(plan)
+    }
+
+    /// Gives a recursion its tallies. It keeps its columns.
+    fn end(&mut self, node: &mut Logical, demands: &[Demand]) {
+        let is_endless = is_plainly_endless(node);
+        let Logical::Recursive { cte, columns: outputs, seed, mut step, distinct } = node.take() else {
+            unreachable!("the caller matched a recursion")
+        };
+        let own = self.like(&outputs);
+        // The number of the round comes first. It is NULL in other rows, and keeps a UNION from dropping a tally.
+        let counts = (0..=demands.len()).map(|_| self.columns.add("tally", Type::Int8)).collect_vec();
+        let round = Round { cte, own: own.clone(), counts: counts.clone() };
+
+        let wanted = self.columns.add_cte();
+        let (next_tally, next_counts) = self.next_tally(&round, &outputs, demands);
+        let gate = || Logical::CteScan { cte: wanted, columns: Vec::new() };
+        let may_make_rows = contains(&step.0, &|it| matches!(it, Logical::UnionAll { .. }));
+        step.0.visit_mut(&mut |it| {
+            if let Logical::CteScan { cte: read, columns } = it
+                && *read == cte
+            {
+                let position = |id| outputs.iter().position(|it| it.id == id).expect("a column of the recursion");
+                let names = columns.iter().map(|(name, id)| (*name, own[position(*id)]));
+                *it = self.rows_of(&round, names.collect()).join(JoinKind::Semi, gate(), Expr::TRUE);
+            }
+        });
+        if may_make_rows {
+            *step.0 = step.0.take().join(JoinKind::Semi, gate(), Expr::TRUE);
+        }
+        let read = self.like(&next_counts);
+        let scan =
+            Logical::CteScan { cte: wanted, columns: read.iter().zip(next_counts).map(|(a, b)| (*a, b.id)).collect() };
+        let (step, step_outputs) = self.with_tally(step, scan, read.into_iter().map(Expr::Column).collect());
+        let step = (Box::new(step.after(wanted, next_tally)), step_outputs);
+
+        let (first_tally, first_counts) = self.first_tally(&outputs, demands, is_endless);
+        let (seed, seed_outputs) = self.with_tally(seed, first_tally, first_counts);
+        let columns = [own.clone(), counts.clone()].concat();
+        let recursion = Logical::Recursive { cte, columns, seed: (Box::new(seed), seed_outputs), step, distinct };
+        let names = outputs.into_iter().zip(own.into_iter().map_into()).collect();
+        *node = recursion.filter(is_null(counts[0].into())).project(names);
+    }
+
+    fn sort_as_made(&mut self, node: &mut Logical) {
+        let outputs = node.outputs();
+        let position = self.columns.add("position", Type::Int8);
+        let calls = vec![(position, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
+        let input =
+            Box::new(Logical::Window { input: Box::new(node.take()), window: Window { calls, ..Window::default() } });
+        let keys = vec![SortKey { expr: position.into(), descending: false, nulls_first: false }];
+        *node = Logical::Sort { input, keys }.keep(outputs);
+    }
+
+    /// One row, and its counts: of the rows that reach each limit before any of the recursion's. Too low a count
+    /// only makes it run longer, which may be for ever if it has no end.
+    fn first_tally(&mut self, outputs: &[Column], demands: &[Demand], counts_earlier: bool) -> (Logical, Vec<Expr>) {
+        let mut tally = Logical::unit();
+        let mut counts = vec![Expr::bigint(0)];
+        for Demand { path, .. } in demands {
+            let has_earlier = path.iter().any(|hop| hop.input > 0 && matches!(hop.node, Logical::UnionAll { .. }));
+            let earlier = along(path, no_rows(outputs), true);
+            if !(counts_earlier && has_earlier && self.can_be_copied(&earlier)) {
+                counts.push(Expr::bigint(0));
+                continue;
+            }
+            let (earlier, _) = earlier.duplicate(self.columns);
+            let count = self.columns.add("count", Type::Int8);
+            let counted = earlier.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+            tally = tally.join(JoinKind::Inner, counted, Expr::TRUE);
+            counts.push(count.into());
+        }
+        (tally, counts)
+    }
+
+    /// The last round's tally with that round's rows added to it, if it had any and more are wanted.
+    fn next_tally(&mut self, round: &Round, outputs: &[Column], demands: &[Demand]) -> (Logical, Vec<Column>) {
+        let width = round.counts.len();
+        let one_at = |position| (0..=width).map(|it| Expr::bigint(i64::from(it == position))).collect_vec();
+        let last = self.like(&round.counts);
+        let columns = last.iter().zip(&round.counts).map(|(new, old)| (*new, old.id)).collect();
+        let is_row = case(is_null(last[0].into()), Expr::bigint(1));
+        let carried = last.iter().map(|count| Expr::Column(*count)).chain([is_row]).collect();
+        let mut parts = vec![(Logical::CteScan { cte: round.cte, columns }, carried)];
+        for (demand, position) in demands.iter().zip(1..) {
+            let rows = self.rows_of(round, outputs.iter().copied().zip(round.own.iter().copied()).collect());
+            parts.push((along(&demand.path, rows, false).duplicate(self.columns).0, one_at(position)));
+        }
+        // Without a key, a correlated tally would be made in every round for the outer values that have ended too.
+        parts.iter_mut().for_each(|(_, terms)| terms.push(Expr::TRUE));
+        let (union, mut terms) = self.union(parts);
+        let key = terms.pop().expect("it has just been added");
+        let sum = |term: &Column| Aggregate::new(AggregateFunction::Sum, vec![(*term).into()], Type::Int8);
+        let mut sums = self.like(&terms);
+        let mut tally = union.aggregate(vec![key], sums.iter().copied().zip(terms.iter().map(sum)).collect());
+
+        let rows = sums.pop().expect("the last term counts the round's rows");
+        let mut shortages = Vec::new();
+        for (count, demand) in sums[1..].iter().zip(demands) {
+            let mut wanted = demand.rows.clone();
+            for subquery in &demand.subqueries {
+                let (copy, renamed) = subquery.duplicate(self.columns);
+                rename(&mut wanted, &renamed);
+                tally = with_subqueries(tally, [copy]);
+            }
+            shortages.push(compare(CompareOp::Lt, (*count).into(), wanted));
+        }
+        let is_wanted = Expr::And(vec![compare(CompareOp::Gt, rows.into(), Expr::bigint(0)), any(shortages)]);
+        let next = expr::call("+", vec![sums[0].into(), Expr::bigint(1)]).expect("bigints can be added");
+        sums[0] = self.columns.add_like(sums[0]);
+        (tally.filter(is_wanted).extend(vec![(sums[0], next)]), sums)
+    }
+
+    /// The last round without its tally. Each new column is paired with the recursion's.
+    fn rows_of(&mut self, round: &Round, names: Vec<(Column, Column)>) -> Logical {
+        let number = self.columns.add_like(round.counts[0]);
+        let columns = names.iter().chain([&(number, round.counts[0])]).map(|(new, old)| (*new, old.id)).collect();
+        Logical::CteScan { cte: round.cte, columns }.filter(is_null(number.into())).keep(names.iter().map(|it| it.0))
+    }
+
+    /// A seed's or a step's rows, and then a tally.
+    fn with_tally(
+        &mut self,
+        (rows, outputs): (Box<Logical>, Vec<Column>),
+        tally: Logical,
+        counts: Vec<Expr>,
+    ) -> (Logical, Vec<Column>) {
+        let of_rows = outputs.iter().map(|it| Expr::Column(*it)).chain(counts.iter().map(|it| Expr::null(it.ty())));
+        let of_rows = of_rows.collect();
+        let of_tally = outputs.iter().map(|it| Expr::null(it.ty)).chain(counts).collect();
+        self.union(vec![(*rows, of_rows), (tally, of_tally)])
+    }
+
+    fn union(&mut self, parts: Vec<(Logical, Vec<Expr>)>) -> (Logical, Vec<Column>) {
+        let columns = parts[0].1.iter().map(|value| self.columns.add("column", value.ty())).collect_vec();
+        let input = |(plan, values): (Logical, Vec<Expr>)| {
+            let own = self.like(&columns);
+            (plan.project(own.iter().copied().zip(values).collect()), own)
+        };
+        let inputs = parts.into_iter().map(input).collect();
+        (Logical::UnionAll { columns: columns.clone(), inputs }, columns)
+    }
+
+    fn like(&mut self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().map(|column| self.columns.add_like(*column)).collect()
+    }
+
+    fn copy_into_scans(&mut self, cte: CteId, definition: &Logical, body: &mut Logical) {
+        body.visit_mut(&mut |node| {
+            if let Logical::CteScan { cte: read, columns } = node
+                && *read == cte
+            {
+                let (copy, renamed) = definition.duplicate(self.columns);
+                *node = copy.project(columns.iter().map(|(new, old)| (*new, renamed[old].into())).collect());
+            }
+        });
+    }
+}
+
+/// A recursion's columns, as its step scans them.
+struct Round {
+    cte: CteId,
+    own: Vec<Column>,
+    counts: Vec<Column>,
+}
+
+/// What the nodes of a path make of `rows`. The earlier inputs of its unions count only `with_earlier`.
+fn along(path: &[Hop], rows: Logical, with_earlier: bool) -> Logical {
+    path.iter().rfold(rows, |below, hop| {
+        let mut node = hop.node.clone();
+        *node.inputs_mut()[hop.input] = below;
+        if let (false, Logical::UnionAll { inputs, .. }) = (with_earlier, &mut node) {
+            inputs.drain(..hop.input);
+        }
+        node
+    })
+}
+
+fn no_rows(columns: &[Column]) -> Logical {
+    Logical::Values { columns: columns.to_vec(), rows: Vec::new() }
+}
+
+/// The demand on an input of a node, if the node makes its first rows of that input's first rows.
+fn pass(mut demand: Demand, node: &Logical, input: usize) -> Option<Demand> {
+    let only_counts = demand.path.is_empty();
+    let mut node = node.clone();
+    match &mut node {
+        Logical::Limit { offset: 0, limit: None, .. } => return Some(demand),
+        Logical::Sort { keys, .. } if keys.is_empty() => return Some(demand),
+        Logical::Project { .. } if only_counts => return Some(demand),
+        Logical::Join { kind, .. } if only_counts && input == 0 && is_subquery(kind) => return Some(demand),
+        Logical::Window { window, .. } if only_counts && only_looks_back(window) => {
+            return Some(Demand { is_blocked: true, ..demand });
+        }
+        Logical::UnionAll { inputs, .. } => inputs.truncate(input + 1),
+        Logical::Join { kind, .. } if *kind == JoinKind::Inner || input == 0 && *kind != JoinKind::Full => {}
+        Logical::Project { .. } | Logical::Filter { .. } | Logical::Series { .. } => {}
+        _ => return None,
+    }
+    demand.path.push(Hop { node, input });
+    Some(demand)
+}
+
+/// If this is the filter that stands for a LIMIT which is not a constant: what it needs, and of which plan.
+fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
+    let Logical::Filter { input, predicate } = node else { return None };
+    let count = |wanted: &str| {
+        let mut found = None;
+        predicate.visit(&mut |part| {
+            if matches!(part, Expr::Call { name, .. } if &**name == wanted) {
+                found = Some(part.clone());
+            }
+        });
+        found
+    };
+    let offset = Expr::Coalesce(vec![count("(offset)").unwrap_or(Expr::bigint(0)), Expr::bigint(0)]);
+    let half = Expr::bigint(i64::MAX / 2);
+    let bounded = |count| expr::call("least", vec![count, half.clone()]).ok();
+    let rows = expr::call("+", vec![bounded(count("(limit)")?)?, bounded(offset)?]).ok()?;
+    let mut demand = Demand::of(rows, true);
+    let mut numbered = &mut **input;
+    while let Logical::Join { kind: JoinKind::Single, left, right, .. } = numbered {
+        if contains(right, &|it| matches!(it, Logical::CteScan { .. }) || is_recursion(it)) {
+            return None;
+        }
+        demand.subqueries.push(Logical::clone(right));
+        numbered = left;
+    }
+    let Logical::UnionAll { inputs, .. } = numbered else { return None };
+    let Logical::Window { input: counted, window } = &mut inputs[0].0 else { return None };
+    only_looks_back(window).then_some((demand, &mut **counted))
+}
+
+/// Whether a window's results for its first rows do not depend on how many follow.
+fn only_looks_back(window: &Window) -> bool {
+    let looks_back = |(_, WindowCall { function, frame }): &(Column, WindowCall)| match function {
+        WindowFunction::RowNumber => true,
+        WindowFunction::Lag { offset: Expr::Literal(rows, _), .. } => rows.as_int().is_some_and(|rows| rows >= 0),
+        WindowFunction::Aggregate(_) => {
+            let is_past = |bound: &FrameBound| matches!(bound, FrameBound::CurrentRow | FrameBound::Offset(..=0));
+            frame.units == FrameUnits::Rows && is_past(&frame.end)
+        }
+        _ => false,
+    };
+    window.partition_by.is_empty() && window.order_by.is_empty() && window.calls.iter().all(looks_back)
+}
+
+/// Whether each reader had better have a copy of an endless recursion, which its own outer row or subquery can then end.
+fn is_worth_copying(definition: &Logical) -> bool {
+    let mut nodes = 0;
+    definition.visit(&mut |_| nodes += 1);
+    // Such copies make the same rows in the same order.
+    let is_plain = |node: &Logical| match node {
+        Logical::Values { rows, .. } => rows.len() <= MOST_COPIED_NODES,
+        Logical::Limit { offset: 0, limit: None, .. } | Logical::Recursive { .. } => true,
+        _ => matches!(node, Logical::Project { .. } | Logical::Filter { .. } | Logical::CteScan { .. }),
+    };
+    let mut scans = 0;
+    definition.visit(&mut |node| scans += usize::from(matches!(node, Logical::CteScan { .. })));
+    contains(definition, &is_plainly_endless)
+        && nodes <= MOST_COPIED_NODES
+        && scans == 1
+        && !definition.is_volatile()
+        && !contains(definition, &|node| !is_plain(node))
+}
+
+/// Whether a subquery must be computed first, so that the tallies of an endless recursion see the same rows as its reader.
+fn is_worth_storing(kind: &JoinKind, left: &Logical, right: &Logical) -> bool {
+    (is_subquery(kind) || *kind == JoinKind::Inner && right.has_at_most_one_row())
+        && contains(left, &is_plainly_endless)
+        && !is_repeatable(right)
+        && !right.runs_even_if_unused()
+        && right.free_columns().is_empty()
+}
+
+fn with_subqueries(plan: Logical, subqueries: impl IntoIterator<Item = Logical>) -> Logical {
+    subqueries.into_iter().fold(plan, |plan, subquery| plan.join(JoinKind::Single, subquery, Expr::TRUE))
+}
+
+/// Whether it is a recursion whose step makes a row of each row. A UNION that looks its rows up comes to an end of those.
+fn is_plainly_endless(node: &Logical) -> bool {
+    fn keeps_rows(node: &Logical, may_look_up: bool) -> bool {
+        match node {
+            Logical::Project { input, .. } => keeps_rows(input, may_look_up),
+            Logical::Join { kind, left, .. } if is_subquery(kind) || *kind == JoinKind::Left => {
+                may_look_up && keeps_rows(left, may_look_up)
+            }
+            _ => matches!(node, Logical::CteScan { .. }),
+        }
+    }
+    matches!(node, Logical::Recursive { step: (step, _), distinct, .. } if keeps_rows(step, !distinct))
+}
+
+fn is_recursion(node: &Logical) -> bool {
+    matches!(node, Logical::Recursive { .. })
+}
+
+fn is_null(value: Expr) -> Expr {
+    Expr::IsNull(Box::new(value))
+}
+
+fn compare(op: CompareOp, left: Expr, right: Expr) -> Expr {
+    Expr::Compare(op, Box::new(left), Box::new(right))
+}
+
+fn case(condition: Expr, value: Expr) -> Expr {
+    let otherwise = Box::new(Expr::null(value.ty()));
+    Expr::Case { branches: vec![(condition, value)], otherwise }
+}

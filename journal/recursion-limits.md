@@ -1,0 +1,24 @@
+# Ending a recursion for its limits
+
+PostgreSQL makes a recursion's rows as they are asked for, so a LIMIT ends one that has no end of its own. Here that was so only while the rows streamed to the limit.
+
+Now `planner::recursion_limits` passes each limit's *demand* down to the recursion, through filters, projections, joins, UNION ALL and WITH. EXISTS demands one row.
+Each round gets one more row, its *tally*, which counts the rows that have reached each limit, by a copy of the nodes between. No round follows once all counts are met.
+That is an ordinary plan, so no format changes, it spills, and decorrelation gives each outer value a tally of its own.
+
+| Instead | Why not |
+| --- | --- |
+| A copy of the recursion for each reader | Copies could disagree on which rows come first. It is done only for an endless one that reads no table and is not volatile. |
+| Counters in the executor's operator | There is one for each outer value, so they would have to spill, and could not count through a subquery. |
+| Running the subquery for each outer row | The executor has no such join. |
+
+## Costs
+
+A round with a tally has an aggregate and a join more, which matters where rounds are many and small: 20,000 rounds of one row took 4 s in a debug build on a busy machine.
+A recursion that streams to its limit has no tally.
+
+## Not ended
+
+A tally runs on the recursion's one site. So it counts through a join with a table, through a function of the coordinator, or for outer rows that the recursion itself
+does not use, only if the step plainly makes a row of each row. With a WHERE in its step, such a recursion is computed to its own end.
+Nothing is counted through [a volatile filter](bug-endless-recursion-under-a-volatile-filter-never-stops.md).
