@@ -4,7 +4,7 @@
 
 **Cause.** `RowOrders` did not count a window's own sort as an order. And the windows of one query were computed as they were written, not in PostgreSQL's order.
 
-**Fix.** Such rows are `RowOrder::Windowed`, which [every reader](written-order.md) but the client keeps. The binder sorts a query's windows as PostgreSQL does.
+**Fix.** Such rows are `RowOrder::Windowed`, which [every reader](written-order.md) but the client keeps, PL/pgSQL included. The binder sorts a query's windows as PostgreSQL does.
 
 **Cost.** A limit above a window is now a top-N, and its rows draw from a sequence on one segment.
 

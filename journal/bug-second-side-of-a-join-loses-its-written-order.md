@@ -5,7 +5,7 @@
 **Cause.** `RowOrders` passed on only the order of a join's first side.
 
 **Fix.** If only the second side is sorted, the join has its order. Rows that have no partner on the sorted side come last, as from PostgreSQL's hash join.
-A first side that may be endless is not sorted for that.
+A first side that is plainly endless is not sorted for that.
 
 **Cost.** A limit or the client that reads such a join now sorts it, even if the sorted side is the small one, which PostgreSQL would have hashed.
 

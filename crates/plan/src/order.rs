@@ -63,7 +63,8 @@ impl RowOrders {
             Logical::Sort { .. } => Written,
             Logical::Values { rows, .. } if rows.len() > 1 => Positional,
             Logical::Series { input, .. } if input.has_at_most_one_row() => Positional,
-            Logical::Window { window, .. } if window.has_volatile_keys() => Unspecified,
+            Logical::Window { window, .. } if window.partition_by.iter().any(Expr::is_volatile) => Unspecified,
+            Logical::Window { window, .. } if window.has_volatile_keys() => Windowed,
             Logical::Window { input, window } if !window.order_by.is_empty() && !input.has_at_most_one_row() => {
                 self.of(input).max(Windowed)
             }
@@ -84,13 +85,13 @@ impl RowOrders {
                 let of_left = self.of(left);
                 let of_right = self.of(right);
                 match kind {
-                    JoinKind::Full if of_left.max(of_right) == Written && !may_be_endless(node) => Written,
-                    JoinKind::Full => Unspecified,
+                    JoinKind::Full if may_be_endless(node) => Unspecified,
+                    JoinKind::Full => only_sorted(of_left.max(of_right)),
                     _ if left.has_at_most_one_row() => of_right,
                     _ if right.has_at_most_one_row() => of_left,
                     _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
                     // PostgreSQL keeps the order of the side that probes. If only one side is sorted, that one is meant.
-                    _ if of_right == Written && !may_be_endless(left) => Written,
+                    _ if of_right >= Windowed && !may_be_endless(left) => of_left.max(of_right),
                     _ => only_sorted(of_left),
                 }
             }
@@ -112,14 +113,20 @@ fn is_lateral(left: &Logical, right: &Logical) -> bool {
     left.outputs().iter().any(|column| free.contains(column))
 }
 
-/// Whether it may have no end but a limit above it, so that it cannot be sorted.
+/// Whether it seems to have no end but a limit above it, so that it cannot be sorted.
 fn may_be_endless(node: &Logical) -> bool {
     match node {
         Logical::Limit { limit: Some(_), .. }
         | Logical::Sort { .. }
         | Logical::Aggregate { .. }
         | Logical::GroupingSets { .. } => false,
-        Logical::Recursive { .. } => true,
+        Logical::Recursive { step: (step, _), .. } => {
+            let mut drops_rows = false;
+            step.visit(&mut |it| {
+                drops_rows |= matches!(it, Logical::Filter { .. } | Logical::Join { kind: JoinKind::Inner, .. });
+            });
+            !drops_rows
+        }
         Logical::Series { series, .. } if series.is_endless() => true,
         Logical::With { body, .. } => may_be_endless(body),
         _ => node.inputs().into_iter().any(may_be_endless),

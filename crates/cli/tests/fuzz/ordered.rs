@@ -103,7 +103,7 @@ impl<'a> Streams<'a> {
             ),
             // Beside a volatile call, one that writes is refused.
             10 if !from.contains("called(") => format!("SELECT logged((SELECT {digest} FROM {from}))"),
-            11 if !self.has_window_order.get() && !self.has_drawn.get() => format!(
+            11 if !self.has_drawn.get() => format!(
                 "DO $$ DECLARE r record; n int := 0; BEGIN FOR r IN SELECT {text} AS t FROM {from} LOOP \
                  n := n + logged(n || ' ' || r.t); EXIT WHEN n = 3; END LOOP; END $$"
             ),
@@ -134,13 +134,19 @@ impl<'a> Streams<'a> {
                 format!("SELECT id, k, {call} OVER ({partition} ORDER BY {keys}){numbering} AS v FROM {table}")
             }
             5 | 6 => {
-                let mut sides = [format!("(SELECT * FROM many ORDER BY {keys}) s"), "few f".to_owned()];
+                let ranked = dice.maybe(30, || {
+                    self.has_window_order.set(true);
+                    format!("(SELECT id, k, rank() OVER (ORDER BY {keys}) AS v FROM many) s")
+                });
+                let sorted = ranked.unwrap_or(format!("(SELECT * FROM many ORDER BY {keys}) s"));
+                let mut sides = [sorted, "few f".to_owned()];
                 sides.rotate_left(dice.below(2));
                 let [left, right] = sides;
                 // Only one row of `few` has no partner.
                 let kind = dice.pick(&["", "LEFT", "RIGHT", "FULL"]);
                 let columns = "coalesce(s.id, 0) AS id, coalesce(s.k, 0) AS k, s.v + f.v AS v";
-                format!("SELECT {columns} FROM {left} {kind} JOIN {right} ON s.k = f.id")
+                // A filter that sank beneath the join could make the sorted side seem the smaller.
+                format!("SELECT {columns} FROM {left} {kind} JOIN {right} ON s.k = f.id /*+ OFFSET 0 +*/")
             }
             7 => format!(
                 "SELECT f.id * 100000 + s.id AS id, s.k, s.v FROM (SELECT * FROM few ORDER BY x) f, \
@@ -156,6 +162,19 @@ impl<'a> Streams<'a> {
                 1 + dice.below(12)
             ),
             9 => format!("SELECT DISTINCT ON (id / 3) {COLUMNS} FROM {table} ORDER BY id / 3 DESC, x"),
+            10 => {
+                let seed = format!("SELECT {COLUMNS} FROM {} ORDER BY {keys}", dice.pick(&["few", "several"]));
+                let end = dice.pick(&["", " WHERE id < 900"]);
+                let first_rows = |name| {
+                    let condition = dice.clause(50, || format!("WHERE {}", self.condition()));
+                    format!("(SELECT id * 2 + {name} AS id, k, v FROM r s{condition} LIMIT {})", 1 + dice.below(70))
+                };
+                format!(
+                    "WITH RECURSIVE r AS (({seed}) UNION ALL SELECT id + 101, k, v + 1 FROM r{end}) {} UNION ALL {}",
+                    first_rows(0),
+                    first_rows(1)
+                )
+            }
             _ => format!("SELECT {COLUMNS} FROM {table} ORDER BY {keys}"),
         }
     }

@@ -4,7 +4,6 @@
 //! last. The rows that a LATERAL item makes of one row stay together, so the rows of its left side are told apart first.
 
 use expr::{Column, Expr, SortKey};
-use plan::RowOrder;
 use plan::logical::{JoinKind, Logical};
 
 use super::{Pass, append, ascending, key_of_series};
@@ -29,7 +28,7 @@ impl Pass<'_> {
             append(&mut keys, self.visit(right, true));
             return keys;
         }
-        if pairs_rows && self.is_written(right) && !self.is_written(left) {
+        if pairs_rows && self.is_sorted(right) && self.orders.of(right) > self.orders.of(left) {
             self.visit(left, false);
             return self.keys_of_side(right, *kind != JoinKind::Inner);
         }
@@ -56,7 +55,7 @@ impl Pass<'_> {
 
     /// The keys of whatever order the rows have. They tell all rows apart, so that the rows that one becomes stay together.
     pub(super) fn keys_without_ties(&mut self, node: &mut Logical) -> Vec<SortKey> {
-        let may_have_ties = self.orders.of(node) >= RowOrder::Windowed;
+        let may_have_ties = self.is_sorted(node);
         let is_product = is_product(node);
         let mut keys = self.keys(node);
         if may_have_ties && is_product {

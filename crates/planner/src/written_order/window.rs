@@ -19,6 +19,16 @@ impl Pass<'_> {
     /// As in PostgreSQL, the rows leave in the order of their partitions, then of the window, and then as they came.
     pub(super) fn window(&mut self, node: &mut Logical, is_wanted: bool) -> Vec<SortKey> {
         let Logical::Window { input, window } = node else { unreachable!("the caller matched a window") };
+        if window.has_volatile_keys() {
+            self.visit(input, false);
+            if !is_wanted {
+                return Vec::new();
+            }
+            // Its keys cannot be computed again.
+            let (number, call) = self.row_number();
+            window.calls.push((number, call));
+            return window.partition_by.iter().cloned().chain([number.into()]).map(ascending).collect();
+        }
         let order = self.orders.of(input);
         let own_keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr));
         let follows_input = match order {
@@ -28,9 +38,7 @@ impl Pass<'_> {
             RowOrder::Unspecified => false,
         };
         // Whoever reads these rows must take peers in the order in which the calls did.
-        let is_reader = window.calls.iter().any(|(_, call)| tells_peers_apart(call))
-            && !window.has_volatile_keys()
-            && (follows_input || is_wanted);
+        let is_reader = window.calls.iter().any(|(_, call)| tells_peers_apart(call)) && (follows_input || is_wanted);
         let earlier = self.visit(input, follows_input && (is_reader || is_wanted));
         // Partitions ascend, unless their key is among those of the ORDER BY too.
         let direction = |key: &Expr| window.order_by.iter().find(|it| it.expr == *key).cloned();

@@ -8,6 +8,7 @@ use dispatch::{
 use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
+use plan::RowOrder;
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
@@ -138,6 +139,10 @@ impl Session {
     ) -> Result<Outcome> {
         match statement {
             Statement::Query(mut query) => {
+                // Unlike a client, a routine reads its rows in a window's order: it takes the first, or returns them in turn.
+                if self.routines.is_running() && query.root.row_order() == RowOrder::Windowed {
+                    query.root = query.root.take().keeping_order();
+                }
                 self.make_advisory_calls(&mut query.root, &view).await?;
                 Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT")))
             }

@@ -43,3 +43,14 @@ SELECT a.k, string_agg(id::text, ',') FROM twice a, twice b, LATERAL (SELECT id 
 SELECT a.k, string_agg(id::text, ',') FROM twice a, twice b, LATERAL (SELECT id FROM t WHERE t.k = a.k ORDER BY x LIMIT 3) l, lookup c
 WHERE a.k = b.k AND c.k = a.k + 1 GROUP BY a.k;
 SELECT md5(string_agg(id || ':' || g, ',')) FROM sorted, twice, generate_series(id, id + 2) g WHERE sorted.k = twice.k;
+
+-- A window's order holds on the second side of a join, and if its keys are volatile. A recursion that ends may be the first side.
+SELECT md5(string_agg(id || ':' || r, ',')) FROM lookup JOIN ranked USING (k);
+SELECT count(*) FROM (SELECT r, row_number() OVER () AS n FROM (SELECT row_number() OVER (ORDER BY random()) AS r FROM t) q, (SELECT max(k) FROM lookup) m) w WHERE r <> n;
+WITH RECURSIVE few (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM few WHERE k < 4) SELECT md5(string_agg(id::text, ',')) FROM few JOIN sorted USING (k);
+
+-- A function reads a window's rows in their order.
+CREATE FUNCTION first_ranked() RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v bigint; BEGIN SELECT id * 10000 + r INTO v FROM ranked; RETURN v; END';
+CREATE FUNCTION all_ranked() RETURNS SETOF bigint LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id * 10000 + r FROM ranked; END';
+SELECT first_ranked();
+SELECT * FROM all_ranked() LIMIT 3 OFFSET 1000;
