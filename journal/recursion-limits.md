@@ -19,6 +19,7 @@ A recursion that streams to its limit has no tally.
 
 ## Not ended
 
-A tally runs on the recursion's one site. So it counts through a join with a table, through a function of the coordinator, or for outer rows that the recursion itself
-does not use, only if the step plainly makes a row of each row. With a WHERE in its step, such a recursion is computed to its own end.
-Nothing is counted through [a volatile filter](bug-endless-recursion-under-a-volatile-filter-never-stops.md).
+A tally runs on the recursion's one site. So it counts through a join with a table, through a function of the coordinator, for outer rows that the recursion itself
+does not use, or through what can fail in one of several readers, only if the step plainly makes a row of each row. With a WHERE in its step, such a recursion is computed to its own end.
+Nothing is counted through [a volatile filter](bug-endless-recursion-under-a-volatile-filter-never-stops.md), a LATERAL item that has a limit of its own,
+or a filter on `row_number`. Nor for a correlated reader of a shared recursion that reads a table.

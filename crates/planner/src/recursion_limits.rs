@@ -20,9 +20,9 @@ use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
-use crate::decorrelate::is_repeatable;
+use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
-use crate::scalar::{ColumnSet, any, ids, rename};
+use crate::scalar::{ColumnSet, any, as_literal, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
@@ -47,6 +47,8 @@ struct Demand {
     path: Vec<Hop>,
     /// Whether something on the way takes all rows before it passes one on.
     is_blocked: bool,
+    /// Whether it reads stored rows, so that what guards it does not guard the recursion.
+    is_stored: bool,
     /// Whether a sort stands before the limit. It takes all rows too, unless its input is limited first.
     is_sorted: bool,
     /// Whether the path has a join that could be far dearer within the recursion, on its one site and in each round.
@@ -55,7 +57,15 @@ struct Demand {
 
 impl Demand {
     fn of(rows: Expr, is_blocked: bool) -> Demand {
-        Demand { rows, subqueries: Vec::new(), path: Vec::new(), is_blocked, is_sorted: false, is_dear: false }
+        Demand {
+            rows,
+            subqueries: Vec::new(),
+            path: Vec::new(),
+            is_blocked,
+            is_stored: false,
+            is_sorted: false,
+            is_dear: false,
+        }
     }
 }
 
@@ -96,7 +106,7 @@ impl Pass<'_> {
                 let Some(known) = self.ctes.get_mut(cte) else { return };
                 let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into()));
                 let renaming = Logical::unit().project(names.collect());
-                let stored = |demand| Demand { is_blocked: true, ..demand };
+                let stored = |demand| Demand { is_blocked: true, is_stored: true, ..demand };
                 let own = demands.and_then(|all| all.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect());
                 let both = known.take().zip(own).map(|(known, own): (_, Vec<_>)| [known, own].concat());
                 *known = both.filter(|all| all.len() <= MOST_DEMANDS);
@@ -201,7 +211,9 @@ impl Pass<'_> {
             // A recursion that all outer rows share would be made again for each.
             let is_shared = own_arguments.is_empty() && !arguments.is_empty();
             let needs_coordinator = contains(&counted, &|it| it.exprs().into_iter().any(Expr::needs_coordinator));
-            let is_affordable = is_endless || !(demand.is_dear || is_shared || needs_coordinator);
+            let may_fail_needlessly = demand.is_stored && can_fail(&counted);
+            let is_affordable =
+                is_endless || !(demand.is_dear || is_shared || needs_coordinator || may_fail_needlessly);
             self.can_be_copied(&counted) && is_affordable && !(is_shared && recursion.is_volatile())
         };
         // A join streams only if it builds its table from the other side, and does not spill.
@@ -411,6 +423,10 @@ fn pass(mut demand: Demand, node: &Logical, input: usize) -> Option<Demand> {
     let mut node = node.clone();
     match &mut node {
         Logical::Limit { offset: 0, limit: None, .. } => return Some(demand),
+        Logical::Limit { offset, limit: None, .. } if only_counts => {
+            let rows = as_literal(&demand.rows)?.as_int()? + i128::from(*offset);
+            return Some(Demand { rows: Expr::bigint(rows.try_into().ok()?), ..demand });
+        }
         Logical::Sort { keys, .. } if keys.is_empty() => return Some(demand),
         Logical::Project { .. } if only_counts => return Some(demand),
         Logical::Join { kind, .. } if only_counts && input == 0 && is_subquery(kind) => return Some(demand),
@@ -489,9 +505,9 @@ fn is_worth_copying(definition: &Logical) -> bool {
         && !contains(definition, &|node| !is_plain(node))
 }
 
-/// Whether a subquery must be computed first, so that the tallies of an endless recursion see the same rows as its reader.
+/// Whether a join's right side must be computed first, so that the tallies of an endless recursion see the same rows as its reader.
 fn is_worth_storing(kind: &JoinKind, left: &Logical, right: &Logical) -> bool {
-    (is_subquery(kind) || *kind == JoinKind::Inner && right.has_at_most_one_row())
+    *kind != JoinKind::Full
         && contains(left, &is_plainly_endless)
         && !is_repeatable(right)
         && !right.runs_even_if_unused()

@@ -23,7 +23,7 @@ pub(super) fn node_can_fail(node: &Logical) -> bool {
     node.properties().can_fail || node.exprs().into_iter().any(Expr::can_fail)
 }
 
-pub(super) fn can_fail(plan: &Logical) -> bool {
+pub fn can_fail(plan: &Logical) -> bool {
     crate::rewrite::contains(plan, &node_can_fail)
 }
 

@@ -41,7 +41,8 @@ use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
-use gate::{can_fail, node_can_fail};
+pub use gate::can_fail;
+use gate::node_can_fail;
 use lift::Lifted;
 pub use reuse::is_repeatable;
 use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect};

@@ -73,3 +73,11 @@ SELECT n FROM t, counting_from(k) n WHERE k = 3 LIMIT 3;
 -- A recursion that is computed whole still gives each outer row its first rows.
 SELECT k, (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 300) SELECT n FROM r WHERE n > k LIMIT 1) FROM t;
 SELECT k, (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < 30) SELECT n FROM r WHERE n IN (SELECT k FROM t WHERE m = 0) LIMIT 1) FROM t;
+
+-- Counting a reader's rows does not raise the errors that a CASE or its limit spares it.
+WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 9)
+SELECT CASE WHEN (SELECT count(*) FROM t) = 0 THEN (SELECT n FROM r WHERE 10 / n > 0 LIMIT 1) END, (SELECT n FROM r LIMIT 1);
+
+-- An OFFSET of its own, and a join with rows that a limit picks.
+WITH RECURSIVE r (n) AS (SELECT min(k) FROM t UNION ALL SELECT n + 1 FROM r) SELECT (SELECT n FROM r LIMIT 1), ARRAY(SELECT * FROM (SELECT n FROM r OFFSET 5) rest LIMIT 2);
+SELECT count(*) FROM (SELECT FROM naturals, (SELECT k FROM t ORDER BY k LIMIT 2) two LIMIT 5) first_rows;
