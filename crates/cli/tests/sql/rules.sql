@@ -192,9 +192,9 @@ SELECT upper(name), grp + 1 FROM dim ORDER BY low DESC LIMIT 3;
 -- does not fire: projection_after_limit
 SELECT upper(name), substr(name, 6)::int FROM dim ORDER BY 1 LIMIT 3;
 -- fires: sort_elimination
-SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
+SELECT count(a), max(name) FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
 -- does not fire: sort_elimination
-SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name LIMIT 20) d ON a = id;
+SELECT count(a), max(name) FROM tiny JOIN (SELECT * FROM dim ORDER BY name LIMIT 20) d ON a = id;
 -- fires: values_folding
 SELECT x + 1 FROM (VALUES (1)) v (x);
 -- does not fire: values_folding
