@@ -32,4 +32,3 @@ An INSERT with RETURNING or ON CONFLICT numbers its rows with a window if they h
 ## Not kept
 
 A window with a volatile key takes peers in any order.
-Of two windows with unrelated keys, PostgreSQL's last also depends on the WINDOW clause and on GROUP BY, which are not looked at.

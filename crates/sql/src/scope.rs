@@ -152,6 +152,8 @@ pub(crate) struct Level {
     pub named_windows: Vec<(String, ast::Window)>,
     /// The names that OVER clauses have used.
     pub used_windows: Vec<String>,
+    /// By their positions in the WINDOW clause, for those that are used.
+    pub keys_of_named_windows: std::collections::BTreeMap<usize, Vec<Expr>>,
     pub windows: Vec<Window>,
     /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
     pub window_error: Option<SqlError>,

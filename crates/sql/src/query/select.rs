@@ -7,7 +7,6 @@
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::Modifier;
-use plan::Window;
 use plan::logical::Logical;
 
 use super::Rows;
@@ -23,9 +22,11 @@ const MAX_OUTPUTS: usize = 1664;
 type Outputs = Vec<(String, Expr)>;
 
 /// Puts windows in the order in which PostgreSQL computes them, since each takes its peers as the one before left them.
-/// It numbers the keys as it meets them, from those of ORDER BY on. The window with the later key comes first, and one
-/// whose keys begin another's comes after that.
-fn sort_windows(windows: &mut [Window], mut met: Vec<Expr>) {
+/// It numbers the keys as it meets them: in ORDER BY, GROUP BY, the WINDOW clause and then the calls. The window with the
+/// later key comes first, and one whose keys begin another's comes after that.
+fn sort_windows(level: &mut Level, mut met: Vec<Expr>) {
+    let Level { windows, keys_of_named_windows, .. } = level;
+    met.extend(std::mem::take(keys_of_named_windows).into_values().flatten());
     for window in windows.iter() {
         met.extend(window.order_by.iter().map(|key| &key.expr).chain(&window.partition_by).cloned());
     }
@@ -58,6 +59,8 @@ impl Binder<'_> {
                 return Err(error);
             }
             binder.record_used_windows(select);
+            let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
+            sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());
 
             let Level {
                 sources,
@@ -100,7 +103,6 @@ impl Binder<'_> {
                 }
             }
             plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
-            sort_windows(&mut windows, targets.sort_keys());
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }

@@ -222,6 +222,12 @@ impl Binder<'_> {
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
         });
+        if let (ast::Over::Named(name), Ok(Over { partition_by, order_by, .. })) = (over, &defined)
+            && let Some(position) = self.level().named_windows.iter().position(|(defined, _)| defined == name)
+        {
+            let keys = order_by.iter().map(|key| &key.expr).chain(partition_by).cloned().collect();
+            self.level().keys_of_named_windows.insert(position, keys);
+        }
         Ok(defined.unwrap_or_else(|error| {
             self.level().window_error.get_or_insert(error);
             Over::default()

@@ -54,3 +54,8 @@ CREATE FUNCTION first_ranked() RETURNS bigint LANGUAGE plpgsql AS 'DECLARE v big
 CREATE FUNCTION all_ranked() RETURNS SETOF bigint LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id * 10000 + r FROM ranked; END';
 SELECT first_ranked();
 SELECT * FROM all_ranked() LIMIT 3 OFFSET 1000;
+
+-- Which of two windows comes last depends on where their keys are first named.
+SELECT id, lag(id) OVER (), rank() OVER b, rank() OVER a FROM t WHERE id < 20 WINDOW a AS (ORDER BY x), b AS (ORDER BY -id);
+SELECT id, lag(id) OVER (), rank() OVER (ORDER BY x), rank() OVER (ORDER BY id DESC) FROM t WHERE id < 20 GROUP BY id, x;
+SELECT id, lag(id) OVER (), rank() OVER (ORDER BY x), rank() OVER (ORDER BY id DESC) FROM t WHERE id < 20 ORDER BY id;
