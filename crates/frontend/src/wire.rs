@@ -1,6 +1,7 @@
 //! Messages in and out of one client's socket, in bounded memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use memory::{Account, Reservation};
@@ -11,9 +12,10 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request,
 use plan::{CopyFormat, CopyOptions};
 use session::{CopySource, Handle};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::backlog::Backlog;
 use crate::sql_port::Channel;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
@@ -22,6 +24,11 @@ const COPY_PIECE_BYTES: usize = copy::PIECE_BYTES;
 /// The few messages of this length that a session reads ahead are of the order of the session itself.
 const UNRESERVED_BYTES: usize = 2 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A ParameterStatus that says nothing new. The protocol allows one between any two messages.
+const HEARTBEAT: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
+
+type Reader = BufReader<Backlog<ReadHalf<Channel>>>;
 
 pub struct Wire {
     pub incoming: Incoming,
@@ -50,7 +57,10 @@ impl Incoming {
         let (sender, messages) = mpsc::channel(4);
         let (asked, demand) = watch::channel(0);
         let reader = tokio::spawn(async move {
-            if read_messages(BufReader::new(socket), &sender, demand, &account).await.is_err() {
+            if read_messages(BufReader::new(Backlog::new(socket, account.clone())), &sender, demand, &account)
+                .await
+                .is_err()
+            {
                 session.terminate("connection to client lost");
             }
         });
@@ -65,7 +75,7 @@ impl Incoming {
 }
 
 async fn read_messages(
-    mut socket: BufReader<ReadHalf<Channel>>,
+    mut socket: Reader,
     out: &mpsc::Sender<Received>,
     mut demand: watch::Receiver<u64>,
     account: &Account,
@@ -83,10 +93,11 @@ async fn read_messages(
             let length = if kind == b'd' { left.min(COPY_PIECE_BYTES) } else { left };
             let mut memory = account.reservation();
             if length <= MAX_MESSAGE_BYTES && !memory.try_resize(bytes_to_read(kind, length)) {
-                demand.wait_for(|asked| *asked > passed_on).await.map_err(|_| connection_lost())?;
+                let is_asked_for = async { demand.wait_for(|asked| *asked > passed_on).await.map(drop) };
+                socket.get_mut().wait(is_asked_for).await?.map_err(|_| connection_lost())?;
             }
             let received = read_body(&mut socket, kind, length, memory).await?;
-            out.send(received).await.map_err(|_| connection_lost())?;
+            socket.get_mut().wait(out.send(received)).await?.map_err(|_| connection_lost())?;
             passed_on += 1;
             left -= length;
             if left == 0 {
@@ -108,12 +119,7 @@ fn bytes_to_read(kind: u8, length: usize) -> usize {
     bytes_to_keep(kind, length) + if length > COPY_PIECE_BYTES { length } else { 0 }
 }
 
-async fn read_body(
-    socket: &mut BufReader<ReadHalf<Channel>>,
-    kind: u8,
-    length: usize,
-    mut memory: Reservation,
-) -> Result<Received> {
+async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Reservation) -> Result<Received> {
     let room = if length > MAX_MESSAGE_BYTES {
         let message =
             format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
@@ -165,8 +171,38 @@ pub fn is_client_message(kind: u8, body: &[u8]) -> bool {
     decode(frame).is_ok()
 }
 
+struct Socket {
+    half: WriteHalf<Channel>,
+    /// What is left of a heartbeat that was interrupted. It goes before anything else.
+    unsent_heartbeat: &'static [u8],
+}
+
+impl Socket {
+    async fn write(&mut self, unsent: &mut &[u8]) -> std::io::Result<()> {
+        self.half.write_all_buf(&mut self.unsent_heartbeat).await?;
+        self.half.write_all_buf(unsent).await?;
+        self.half.flush().await
+    }
+}
+
+async fn send_heartbeats(socket: Arc<Mutex<Socket>>) {
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        let mut socket = socket.lock().await;
+        if socket.unsent_heartbeat.is_empty() {
+            socket.unsent_heartbeat = HEARTBEAT;
+        }
+        if socket.write(&mut &[][..]).await.is_err() {
+            return;
+        }
+    }
+}
+
 pub struct Outgoing {
-    socket: WriteHalf<Channel>,
+    socket: Arc<Mutex<Socket>>,
+    /// Whether the client times its reads, and so must hear something while a statement runs.
+    pub wants_heartbeats: bool,
+    heartbeats: Option<AbortOnDropHandle<()>>,
     pub buffer: Vec<u8>,
     /// The client's session, once it is open. Terminating the session ends any wait to write to a client that is not
     /// reading.
@@ -175,7 +211,15 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(socket: WriteHalf<Channel>) -> Self {
-        Self { socket, buffer: Vec::new(), session: None }
+        let socket = Arc::new(Mutex::new(Socket { half: socket, unsent_heartbeat: &[] }));
+        Self { socket, wants_heartbeats: false, heartbeats: None, buffer: Vec::new(), session: None }
+    }
+
+    /// Heartbeats are sent only while a message is being answered, since an idle client reads nothing.
+    pub fn set_answering(&mut self, is_answering: bool) {
+        let start = || AbortOnDropHandle::new(tokio::spawn(send_heartbeats(self.socket.clone())));
+        let running = self.heartbeats.take();
+        self.heartbeats = (is_answering && self.wants_heartbeats).then(|| running.unwrap_or_else(start));
     }
 
     pub fn send(&mut self, message: impl Message) {
@@ -207,17 +251,15 @@ impl Outgoing {
 
     pub async fn flush(&mut self) -> Result<()> {
         let mut unsent = &self.buffer[..];
-        let write = async {
-            self.socket.write_all_buf(&mut unsent).await?;
-            self.socket.flush().await
-        };
+        let write = async { self.socket.lock().await.write(&mut unsent).await };
         let outcome = tokio::select! {
             biased;
             written = write => written.map_err(|_| connection_lost()),
             Some(error) = async { Some(self.session.as_ref()?.terminated().await) } => Err(error),
         };
         self.buffer.drain(..self.buffer.len() - unsent.len());
-        outcome?;
+        // It may have stopped in the middle of a message.
+        outcome.inspect_err(|_| self.heartbeats = None)?;
         self.buffer.shrink_to(4 * FLUSH_BYTES);
         Ok(())
     }
