@@ -7,4 +7,7 @@ and the limit would then come out short.
 
 **Still open.** The filter would have to be computed once, within the recursion, and its verdict carried in each row. A UNION would then no longer see equal rows as equal.
 
-**Test.** `promise/endless-recursion-under-a-volatile-filter-never-stops.py`, an expected failure.
+Four more shapes [cannot be counted](recursion-limits.md#not-ended), and never ended before either: a filter on `row_number`, a LATERAL item with a limit of its own,
+a correlated reader of a shared recursion that reads a table, and a reader that joins a table if the step has a WHERE that never ends it.
+
+**Test.** `promise/endless-recursion-under-a-volatile-filter-never-stops.py`, an expected failure, has all five.
