@@ -15,11 +15,13 @@ That is an ordinary plan, so no format changes, it spills, and decorrelation giv
 ## Costs
 
 A round with a tally has an aggregate and a join more, which matters where rounds are many and small: 20,000 rounds of one row took 4 s in a debug build on a busy machine.
+A correlated walk up a hierarchy from 200,000 rows, under LIMIT 1, took 1.4 s where it took 0.1 s.
 A recursion that streams to its limit has no tally.
 
 ## Not ended
 
 A tally runs on the recursion's one site. So it counts through a join with a table, through a function of the coordinator, for outer rows that the recursion itself
 does not use, or through what can fail in one of several readers, only if the step plainly makes a row of each row. With a WHERE in its step, such a recursion is computed to its own end.
+So is a UNION, unless its step adds a constant to a column: it may come back to a row, and cutting one that did gave `sorted JOIN r LIMIT 3` the wrong rows.
 Nothing is counted through [a volatile filter](bug-endless-recursion-under-a-volatile-filter-never-stops.md), a LATERAL item that has a limit of its own,
 or a filter on `row_number`. Nor for a correlated reader of a shared recursion that reads a table.

@@ -14,7 +14,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
@@ -22,7 +22,7 @@ use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, 
 
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
-use crate::scalar::{ColumnSet, any, as_literal, ids, rename};
+use crate::scalar::{ColumnSet, any, as_literal, ids, rename, uncast};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
@@ -66,6 +66,11 @@ impl Demand {
             is_sorted: false,
             is_dear: false,
         }
+    }
+
+    /// Whether the rows are joined with sorted ones, whose order the limit takes unless the recursion is sorted too.
+    fn follows_another_side(&self) -> bool {
+        self.is_sorted && self.is_dear
     }
 }
 
@@ -119,7 +124,7 @@ impl Pass<'_> {
                 let Some(demands) = demands else { return };
                 if self.should_end(node, &demands) {
                     self.end(node, &demands);
-                } else if !demands.iter().any(|demand| demand.is_blocked) {
+                } else if !demands.iter().any(|demand| demand.is_blocked && !demand.follows_another_side()) {
                     return;
                 }
                 self.sort_as_made(node);
@@ -518,18 +523,37 @@ fn with_subqueries(plan: Logical, subqueries: impl IntoIterator<Item = Logical>)
     subqueries.into_iter().fold(plan, |plan, subquery| plan.join(JoinKind::Single, subquery, Expr::TRUE))
 }
 
-/// Whether it is a recursion whose step makes a row of each row. A UNION that looks its rows up comes to an end of those.
+/// Whether it is a recursion whose step makes a row of each row. A UNION ends when a row repeats, so it must also count.
 fn is_plainly_endless(node: &Logical) -> bool {
-    fn keeps_rows(node: &Logical, may_look_up: bool) -> bool {
+    fn keeps_rows(node: &Logical) -> bool {
         match node {
-            Logical::Project { input, .. } => keeps_rows(input, may_look_up),
-            Logical::Join { kind, left, .. } if is_subquery(kind) || *kind == JoinKind::Left => {
-                may_look_up && keeps_rows(left, may_look_up)
-            }
+            Logical::Project { input, .. } => keeps_rows(input),
+            Logical::Join { kind, left, .. } if is_subquery(kind) || *kind == JoinKind::Left => keeps_rows(left),
             _ => matches!(node, Logical::CteScan { .. }),
         }
     }
-    matches!(node, Logical::Recursive { step: (step, _), distinct, .. } if keeps_rows(step, !distinct))
+    let Logical::Recursive { columns, step: (step, outputs), distinct, .. } = node else { return false };
+    let counts = |(output, column): (&Column, &Column)| moves_on(step, *output, false, column.id);
+    keeps_rows(step) && (!distinct || outputs.iter().zip(columns).any(counts))
+}
+
+/// Whether a plan's `output` is the last round's `column` with a constant added, here or (if it `has_moved`) above.
+fn moves_on(plan: &Logical, output: Column, has_moved: bool, column: ColumnId) -> bool {
+    let is_stride = |it: &Expr| as_literal(uncast(it)).is_some_and(|it| !it.is_null() && it.as_int() != Some(0));
+    let never_repeats =
+        |ty: Type| ty.is_integer() || matches!(ty, Type::Numeric | Type::Date | Type::Timestamp | Type::TimestampTz);
+    match plan {
+        Logical::Project { input, exprs } => match exprs.iter().find(|(made, _)| *made == output) {
+            Some((_, Expr::Column(source))) => moves_on(input, *source, has_moved, column),
+            Some((_, Expr::Call { name, args, ty })) if !has_moved && matches!(&**name, "+" | "-") => {
+                matches!(&args[..], [Expr::Column(source), stride]
+                    if never_repeats(*ty) && is_stride(stride) && moves_on(input, *source, true, column))
+            }
+            _ => false,
+        },
+        Logical::CteScan { columns, .. } => has_moved && columns.contains(&(output, column)),
+        _ => false,
+    }
 }
 
 fn is_recursion(node: &Logical) -> bool {

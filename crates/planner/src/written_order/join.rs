@@ -119,3 +119,23 @@ pub(super) fn filter_product(node: &mut Logical) {
     **first = first.take().filter(Expr::all(early));
     *node = input.take().filter(Expr::all(late));
 }
+
+/// Limits the sides of a product, so that a sort of its first `rows` need not make all pairs.
+pub(super) fn limit_sides(node: &mut Logical, rows: u64) {
+    match node {
+        Logical::Project { input, .. } => limit_sides(input, rows),
+        Logical::Join { kind: JoinKind::Inner, left, right, condition }
+            if *condition == Expr::TRUE
+                && !left.has_at_most_one_row()
+                && !right.has_at_most_one_row()
+                && correlated_columns(left, right).is_empty() =>
+        {
+            // A side of one row would lose its order, on which the choice of the join's depends.
+            for side in [left, right] {
+                limit_sides(side, rows);
+                **side = Logical::Limit { input: Box::new(side.take()), offset: 0, limit: Some(rows.max(2)) };
+            }
+        }
+        _ => {}
+    }
+}

@@ -176,6 +176,7 @@ impl Pass<'_> {
         let needs_sorted_input = self.needs_sorted_input(node);
         if let (true, Logical::Limit { input, offset, limit: Some(limit) }) = (needs_sorted_input, &mut *node) {
             limit_recursions(input, offset.saturating_add(*limit), Expr::TRUE);
+            join::limit_sides(input, offset.saturating_add(*limit));
         }
         let ends_recursion = is_wanted && !needs_sorted_input && limits_recursion(node);
         match node {

@@ -81,3 +81,9 @@ SELECT CASE WHEN (SELECT count(*) FROM t) = 0 THEN (SELECT n FROM r WHERE 10 / n
 -- An OFFSET of its own, and a join with rows that a limit picks.
 WITH RECURSIVE r (n) AS (SELECT min(k) FROM t UNION ALL SELECT n + 1 FROM r) SELECT (SELECT n FROM r LIMIT 1), ARRAY(SELECT * FROM (SELECT n FROM r OFFSET 5) rest LIMIT 2);
 SELECT count(*) FROM (SELECT FROM naturals, (SELECT k FROM t ORDER BY k LIMIT 2) two LIMIT 5) first_rows;
+
+-- A UNION that comes back to its first row has an end, and is not cut for a limit that takes another side's order.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 15 FROM r) SELECT k FROM (SELECT k FROM t ORDER BY k DESC) s JOIN r ON n = k LIMIT 3;
+-- One that counts has none.
+WITH RECURSIVE r (day) AS (SELECT date '2024-01-01' UNION SELECT day + 1 FROM r)
+SELECT k, (SELECT day FROM r WHERE extract(day FROM day) > k LIMIT 1) FROM t;

@@ -59,3 +59,13 @@ SELECT * FROM all_ranked() LIMIT 3 OFFSET 1000;
 SELECT id, lag(id) OVER (), rank() OVER b, rank() OVER a FROM t WHERE id < 20 WINDOW a AS (ORDER BY x), b AS (ORDER BY -id);
 SELECT id, lag(id) OVER (), rank() OVER (ORDER BY x), rank() OVER (ORDER BY id DESC) FROM t WHERE id < 20 GROUP BY id, x;
 SELECT id, lag(id) OVER (), rank() OVER (ORDER BY x), rank() OVER (ORDER BY id DESC) FROM t WHERE id < 20 ORDER BY id;
+
+-- A stored recursion does not displace the order of the side that it is joined with.
+WITH RECURSIVE few (k) AS MATERIALIZED (SELECT 1 UNION ALL SELECT k + 1 FROM few WHERE k < 4) SELECT id FROM few JOIN sorted USING (k) LIMIT 3;
+
+-- The first rows of a product do not take all of its pairs.
+SELECT count(*) FROM (SELECT a.id + b.id + c.id + s.id FROM t a, t b, t c, sorted s LIMIT 5) first_rows;
+SELECT count(*) FROM (SELECT r FROM ranked, t a, t b, t c LIMIT 1 OFFSET 20) first_rows;
+SELECT id FROM sorted, twice LIMIT 6 OFFSET 3;
+SELECT id FROM twice, sorted LIMIT 1;
+SELECT k, (SELECT s.id FROM (SELECT * FROM sorted WHERE sorted.k = lookup.k) s, twice LIMIT 1 OFFSET 5) FROM lookup;
