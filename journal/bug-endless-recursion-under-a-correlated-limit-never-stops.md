@@ -4,6 +4,6 @@
 
 **Cause.** A correlated LIMIT becomes a filter on a window, which first reads all of its input, and numbers it in any order.
 
-**Fix.** The recursion [ends itself](recursion-limits.md) for each outer value, and its rows are numbered as they are made.
+**Fix.** The recursion [ends itself](recursion-limits.md) for each outer value, and its rows are numbered as they are made, also if another reader needs them all.
 
 **Test.** `promise/endless-recursion-under-a-correlated-limit-never-stops.py`, `scripts/endless_recursion.sql`.

@@ -53,6 +53,10 @@ struct Demand {
     is_sorted: bool,
     /// Whether the path has a join that could be far dearer within the recursion, on its one site and in each round.
     is_dear: bool,
+    /// Whether it stands for a reader of a WITH query that has no limit, and so may need all rows.
+    is_whole: bool,
+    /// Whether the limit becomes a window, which takes rows in their order only if they are sorted.
+    is_numbered: bool,
 }
 
 impl Demand {
@@ -65,7 +69,13 @@ impl Demand {
             is_stored: false,
             is_sorted: false,
             is_dear: false,
+            is_whole: false,
+            is_numbered: false,
         }
+    }
+
+    fn whole() -> Demand {
+        Demand { is_whole: true, ..Demand::of(Expr::bigint(0), true) }
     }
 
     /// Whether the rows are joined with sorted ones, whose order the limit takes unless the recursion is sorted too.
@@ -112,7 +122,8 @@ impl Pass<'_> {
                 let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into()));
                 let renaming = Logical::unit().project(names.collect());
                 let stored = |demand| Demand { is_blocked: true, is_stored: true, ..demand };
-                let own = demands.and_then(|all| all.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect());
+                let demands = demands.unwrap_or_else(|| vec![Demand::whole()]);
+                let own = demands.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect::<Demands>();
                 let both = known.take().zip(own).map(|(known, own): (_, Vec<_>)| [known, own].concat());
                 *known = both.filter(|all| all.len() <= MOST_DEMANDS);
             }
@@ -122,9 +133,12 @@ impl Pass<'_> {
                 self.visit(step, None);
                 self.ctes.remove(cte);
                 let Some(demands) = demands else { return };
-                if self.should_end(node, &demands) {
+                let is_whole = demands.iter().any(|demand| demand.is_whole);
+                // The sort would burden the readers of all rows too.
+                let needs_sort = |demand: &Demand| if is_whole { demand.is_numbered } else { demand.is_blocked };
+                if !is_whole && self.should_end(node, &demands) {
                     self.end(node, &demands);
-                } else if !demands.iter().any(|demand| demand.is_blocked && !demand.follows_another_side()) {
+                } else if !demands.iter().any(|demand| needs_sort(demand) && !demand.follows_another_side()) {
                     return;
                 }
                 self.sort_as_made(node);
@@ -170,7 +184,8 @@ impl Pass<'_> {
     fn demands_on(&self, node: &Logical, position: usize, input: &Logical, demands: &Demands) -> Demands {
         let first_rows = |rows: u64| {
             let demand = Demand::of(Expr::bigint(rows.try_into().ok()?), !input.free_columns().is_empty());
-            Some(vec![Demand { is_sorted: self.orders.of(input) >= RowOrder::Windowed, ..demand }])
+            let is_numbered = demand.is_blocked && matches!(node, Logical::Limit { .. });
+            Some(vec![Demand { is_sorted: self.orders.of(input) >= RowOrder::Windowed, is_numbered, ..demand }])
         };
         let is_lateral = match node {
             Logical::Limit { offset, limit: Some(limit), .. } => return first_rows(offset.checked_add(*limit)?),
@@ -463,7 +478,7 @@ fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
     let half = Expr::bigint(i64::MAX / 2);
     let bounded = |count| expr::call("least", vec![count, half.clone()]).ok();
     let rows = expr::call("+", vec![bounded(count("(limit)")?)?, bounded(offset)?]).ok()?;
-    let mut demand = Demand::of(rows, true);
+    let mut demand = Demand { is_numbered: true, ..Demand::of(rows, true) };
     let mut numbered = &mut **input;
     while let Logical::Join { kind: JoinKind::Single, left, right, .. } = numbered {
         if contains(right, &|it| matches!(it, Logical::CteScan { .. }) || is_recursion(it)) {

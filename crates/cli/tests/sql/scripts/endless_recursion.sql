@@ -87,3 +87,9 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 15 FROM r) SELECT k FRO
 -- One that counts has none.
 WITH RECURSIVE r (day) AS (SELECT date '2024-01-01' UNION SELECT day + 1 FROM r)
 SELECT k, (SELECT day FROM r WHERE extract(day FROM day) > k LIMIT 1) FROM t;
+
+-- Each outer row gets the first rows though another reader takes them all.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 300)
+SELECT k, (SELECT count(*) FROM r), (SELECT n FROM r WHERE n > k LIMIT 1) FROM t;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 300), even AS (SELECT n FROM r WHERE n % 2 = 0)
+SELECT k, ARRAY(SELECT n FROM even WHERE n > k LIMIT m), (SELECT count(*) FROM even) FROM t;
