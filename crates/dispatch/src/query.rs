@@ -289,15 +289,15 @@ impl Dispatch {
             },
         };
         if let Some(rewritten) = rewritten {
-            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
+            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment));
         }
         let query = Box::pin(self.with_files(segments)).await?;
-        self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
+        self.run_planner(|| planner::plan(query.into_owned(), &environment))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.
-    pub(crate) async fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
-        self.dispatcher.plan_queue.run(&self.query, || self.memory.reservation().weigh(work)).await
+    pub(crate) fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        self.memory.reservation().weigh(work)
     }
 
     pub(crate) async fn statistics(&self) -> HashMap<model::ObjectId, Arc<TableStatistics>> {
@@ -448,10 +448,15 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
 
 fn calls_routine(root: &Logical) -> bool {
     let mut found = false;
-    let mut note = |part: &Expr| {
+    root.visit(&mut |node| found |= node.exprs().into_iter().any(has_routine));
+    found
+}
+
+pub(crate) fn has_routine(expr: &Expr) -> bool {
+    let mut found = false;
+    expr.visit(&mut |part| {
         found |= matches!(part, Expr::SystemFunctionCall { function, .. }
             if matches!(function.id, FunctionId::ROUTINE | FunctionId::FAILURE));
-    };
-    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    });
     found
 }

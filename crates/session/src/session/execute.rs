@@ -68,7 +68,7 @@ impl Session {
                 "cannot insert multiple commands into a prepared statement",
             ));
         }
-        self.arm();
+        self.arm_next();
         self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
     }
 
@@ -109,7 +109,7 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         self.adopt_assignments().await?;
-        self.arm();
+        self.arm_next();
         self.handle.activity().copy = None;
         let outcome = match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,
@@ -331,10 +331,7 @@ impl Session {
         let mut shortage = None;
         let bound = self.memory.reservation().weigh(|| {
             let supply = provisions.supply(txn);
-            // The binder computes some constants itself, such as a LIMIT, and never waits meanwhile.
-            let guard = self.guard();
-            let wanted = expr::Wanted::until_fails(move || guard.check());
-            let context = expr::Context { wanted, ..self.context_at(view) };
+            let context = self.context_at(view);
             let environment = Environment { session: self, supply, view, context };
             let bound = sql::bind(parsed, &environment, parameters);
             shortage = environment.supply.shortage();
@@ -411,7 +408,7 @@ impl Session {
         }
         let coerce = |((value, from), &to)| {
             let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
-            Ok((expr::evaluate_constant(&coerced, &self.context)?, coerced.ty()))
+            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &self.context))?, coerced.ty()))
         };
         arguments.into_iter().zip(types).map(coerce).collect()
     }
