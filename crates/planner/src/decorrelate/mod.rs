@@ -43,7 +43,8 @@ use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
-use gate::{can_fail, node_can_fail};
+pub use gate::can_fail;
+use gate::node_can_fail;
 use lift::Lifted;
 pub use reuse::is_repeatable;
 pub use turns::Turns;

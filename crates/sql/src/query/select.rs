@@ -23,6 +23,23 @@ type Outputs = Vec<(String, Expr)>;
 /// That of an output as it is written, and once its constants have been folded.
 type BothModifiers = (Option<Modifier>, Option<Modifier>);
 
+/// Puts windows in the order in which PostgreSQL computes them, since each takes its peers as the one before left them.
+/// It numbers the keys as it meets them: in ORDER BY, GROUP BY, the WINDOW clause and then the calls. The window with the
+/// later key comes first, and one whose keys begin another's comes after that.
+fn sort_windows(level: &mut Level, mut met: Vec<Expr>) {
+    let Level { windows, keys_of_named_windows, .. } = level;
+    met.extend(std::mem::take(keys_of_named_windows).into_values().flatten());
+    for window in windows.iter() {
+        met.extend(window.order_by.iter().map(|key| &key.expr).chain(&window.partition_by).cloned());
+    }
+    let number = |key: &Expr| met.iter().position(|other| other == key);
+    windows.sort_by_cached_key(|window| {
+        let partition_by = window.partition_by.iter().map(|key| (number(key), false, false));
+        let order_by = window.order_by.iter().map(|key| (number(&key.expr), key.descending, key.nulls_first));
+        std::cmp::Reverse(partition_by.chain(order_by).collect::<Vec<_>>())
+    });
+}
+
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
@@ -44,6 +61,8 @@ impl Binder<'_> {
                 return Err(error);
             }
             binder.record_used_windows(select);
+            let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
+            sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());
 
             let Level {
                 sources,
