@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from promises.books import LARGE_BATCH
-from promises.check import PROMISED_RECOVERY, is_acknowledged
+from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patient_clients
 from promises.clients import now
 
 from .rig import HOSTS, PORT, Stuck, address, kill, paused, traced, wait_for
@@ -32,6 +32,9 @@ WHOSE = ["leader", "standby", "plain"]
 CUT_SECONDS = 20
 # Longer than a host is remembered as degraded, and than a copy's first penalty.
 DEGRADED_SECONDS = 15
+WORKLOADS = ["with writers", "readers alone"]
+# A host that does no work has been found out by then.
+IDLE_HOST_SECONDS = 30
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
 OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host"]
@@ -49,6 +52,9 @@ def deck(has_relays=False):
         "slow_network": [WHOSE, ["outgoing", "incoming"]],
         "bad_disk": [WHOSE, ["full", "slow", "failing"]],
         "degraded_host": [WHOSE, ["outgoing", "incoming", "disk"]],
+        "useless_disk": [WHOSE, ["hung", "hung reads", "read-only", "no inodes"], WORKLOADS],
+        "drop_large_packets": [["leader-standby", "leader-plain", "standby-plain", "standby-standby", "plain-all", "leader-all"], WORKLOADS],
+        "keep_crashing": [WHOSE, WORKLOADS],
         "every_disk_slow": [],
         "slow_mirror": [["1s", "2500ms", "20s"]],
         "damage_files": [["primary", "mirror"]],
@@ -233,6 +239,49 @@ class Fault:
             time.sleep(DEGRADED_SECONDS)
             if not (status := wait_for(is_relieved, 5, every=0.3)) or status["term"] != term:
                 raise Stuck(f"{host} is still degraded, yet it has a role again or there was another election")
+
+    def do_no_work(self, workload, fault):
+        """A host answers heartbeats and does no work. That lasts until every client has been served since it was found out."""
+        has_writers = workload == "with writers"
+        self.line |= {"serves_everyone": True, "is_without_writers": not has_writers}
+        if not has_writers:
+            self.recording.writers_rest.set()
+            wait_for(lambda: all(line["op"] not in ("write", "acquire", "settle") for line in list(self.recording.in_flight.values())), 30)
+            self.line["at"] = now()
+        try:
+            with fault:
+                time.sleep(IDLE_HOST_SECONDS)
+                since, clients = now(), patient_clients(self.recording.lines, has_writers)
+                served = lambda: {line["client"] for line in self.recording.lines[-5000:] if line["began"] > since and is_served(line)}
+                wait_for(lambda: clients <= served(), PROMISED_RECOVERY + 1, every=0.5)
+                for _ in range(10):
+                    if self.rig.status()["healthy"]:
+                        raise Stuck("the cluster is called healthy, though a host does no work")
+                    time.sleep(0.5)
+        finally:
+            self.recording.writers_rest.clear()
+
+    def useless_disk(self, whose, trouble, workload):
+        host = self.hit_host(self.host(whose))
+        self.line["fills_a_disk"] = trouble == "no inodes"
+        self.line["fails_a_disk"] = trouble == "read-only"
+        # Only files are read at an offset, and sockets and timers must go on.
+        calls = "pread64" if trouble == "hung reads" else "pread64,pwrite64,fsync,fdatasync"
+        others = {"read-only": self.rig.read_only_disk, "no inodes": self.rig.without_inodes}
+        self.do_no_work(workload, others[trouble](host) if trouble in others else traced(self.rig.pids(host), calls, "delay_enter=300s"))
+
+    def drop_large_packets(self, between, workload):
+        first, second = between.split("-")
+        host = self.host(first)
+        standbys = [it["host"] for it in self.processes if it["role"] == "standby"]
+        others = [it for it in {"all": HOSTS, "standby": standbys, "plain": HOSTS[-1:]}[second] if it != host]
+        others = others if second == "all" else [self.random.choice(others)]
+        for end in [host] if second == "all" else [host, *others]:
+            self.hit_host(end)
+        self.do_no_work(workload, self.rig.dropping_large_packets(host, others))
+
+    def keep_crashing(self, whose, workload):
+        self.do_no_work(workload, self.rig.crashing(self.hit_host(self.host(whose)), self.random.uniform(2, 6)))
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""

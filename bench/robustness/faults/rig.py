@@ -85,9 +85,9 @@ def set_aside(scratch):
 
 
 @contextmanager
-def traced(pids, calls, injection, path=None):
+def traced(pids, calls, injection, *paths):
     """Tampers with the processes' system calls. Yields an event that is set when one of those calls is entered."""
-    targets = [f"--attach={pid}" for pid in pids] + ([f"--trace-path={path}"] if path else [])
+    targets = [f"--attach={pid}" for pid in pids] + [f"--trace-path={path}" for path in paths if path]
     command = ["strace", "-f", "-qq", f"--trace={calls}", f"--inject={calls}:{injection}", *targets]
     tracer, entered = subprocess.Popen(command, stderr=subprocess.PIPE), threading.Event()
 
@@ -218,6 +218,61 @@ class Rig:
         yield
         (disk / "filler").unlink()
         sh(f"mount -o remount,size={DISK_SIZE} tmpfs {disk}")
+
+    @contextmanager
+    def read_only_disk(self, host):
+        """Files that are open for writing stay so, as they do when only the folder is mounted over."""
+        # `ip netns exec` has given each host process mounts of its own, which its children share.
+        enter = f"nsenter --mount --target {self.supervisors[host].pid}"
+        sh(f"{enter} mount --bind -o ro {self.disk(host)} {self.disk(host)}")
+        yield
+        sh(f"{enter} umount --lazy {self.disk(host)}")
+
+    @contextmanager
+    def without_inodes(self, host):
+        """Another program takes each one that comes free."""
+        disk, stop = self.disk(host), threading.Event()
+        before = os.statvfs(disk)
+        (disk / "other").mkdir()
+        sh(f"mount -o remount,nr_inodes={before.f_files - before.f_ffree + 200} tmpfs {disk}")
+
+        def take():
+            while not stop.wait(0.05):
+                with suppress(OSError):
+                    while True:
+                        (disk / "other" / str(time.time_ns())).touch()
+
+        (thief := threading.Thread(target=take, daemon=True)).start()
+        yield
+        stop.set()
+        thief.join()
+        shutil.rmtree(disk / "other")
+        sh(f"mount -o remount,nr_inodes={before.f_files} tmpfs {disk}")
+
+    @contextmanager
+    def dropping_large_packets(self, host, senders):
+        """Those that arrive at the host from these others."""
+        rule = f"ip saddr {{ {', '.join(map(address, senders))} }} meta length > 1000 drop"
+        sh(f"ip netns exec {host} nft 'table inet mtu {{ chain arriving {{ type filter hook input priority 0; {rule}; }}; }}'")
+        yield
+        sh(f"ip netns exec {host} nft delete table inet mtu")
+
+    @contextmanager
+    def crashing(self, host, period):
+        """All but the host process, which starts them again."""
+        stop = threading.Event()
+
+        def crash():
+            while True:
+                self.note_peaks()
+                send(signal.SIGKILL, set(self.pids(host)) - {self.supervisors[host].pid})
+                if stop.wait(period):
+                    return
+
+        (killer := threading.Thread(target=crash, daemon=True)).start()
+        yield
+        stop.set()
+        killer.join()
 
     def wipe(self, host):
         self.keep_logs(host)

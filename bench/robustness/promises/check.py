@@ -14,7 +14,8 @@ which began while its own coordinator was in some fault's `drops`, since that ma
 may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. `read_limit` may be shorter. If such a fault
 began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
-fault with `"fills_a_disk": true` explains a 53100.
+fault with `"fills_a_disk": true` explains a 53100. With `"serves_everyone": true`, each client that has every coordinator's address
+and waits patiently must be served within 60 s. With `"is_without_writers": true`, only readers were at work until `until`.
 """
 
 import bisect
@@ -292,11 +293,33 @@ def check_outages(record, faults, verdict):
         if "single_until" in fault:
             first = [max([0, *(min(to, fault["single_until"]) - max(last, fault["at"]) for last, to in each)]) for each in gaps]
             longest = list(map(max, longest, first))
+        if fault.get("is_without_writers"):
+            longest[1] = max([0, *(min(to, next_at) - max(last, fault["until"]) for last, to in gaps[1])])
         verdict.outages.append((fault, *longest))
         if max(longest) > limit:
             verdict.breach("service resumes in time", fault, f"it stopped for {max(longest):.1f} s, against {limit}")
         elif longest[0] > fault.get("read_limit", limit):
             verdict.breach("service resumes in time", fault, f"reads stopped for {longest[0]:.1f} s, against {fault['read_limit']}")
+
+
+def patient_clients(record, with_writers):
+    """Those that know every coordinator, and do not give up after a few seconds."""
+    lines = (line for line in record if line.get("roams") and not line["probe"] and line["client"] != "last reader")
+    return {line["client"] for line in lines if with_writers or line["op"] in ("read", "stream")}
+
+
+def is_served(line):
+    return line["op"] in ("read", "stream", "write") and "error" not in line
+
+
+def check_waits(record, faults, verdict):
+    """An outage ends with the luckiest client's answer. Under these faults the others may still be stuck."""
+    for fault in (fault for fault in faults or [] if fault.get("serves_everyone")):
+        for client in patient_clients(record, not fault.get("is_without_writers")):
+            served = (line["ended"] for line in record if line["client"] == client and is_served(line))
+            moments = [fault["at"], *(at for at in served if fault["at"] < at < fault["until"]), fault["until"]]
+            if (wait := max(to - last for last, to in itertools.pairwise(moments))) > PROMISED_RECOVERY:
+                verdict.breach("every client is served in time", fault, f"{client} waited for {wait:.1f} s")
 
 
 def judge(record, faults=None):
@@ -319,4 +342,5 @@ def judge(record, faults=None):
     check_errors(record, faults, verdict)
     check_refusals(record, faults, verdict)
     check_outages(record, faults, verdict)
+    check_waits(record, faults, verdict)
     return verdict

@@ -72,7 +72,7 @@ class Client:
     def operation(self, op, **known):
         """Yields the line, for the caller to add what it gets. An error ends the operation, and is written down."""
         via = ":".join(self.addresses[0])
-        line = {"op": op, "client": self.name, "via": via, "probe": self.is_probe, "connected_at": self.connected_at, "idle_since": self.last_used, **known}
+        line = {"op": op, "client": self.name, "via": via, "probe": self.is_probe, "roams": len(self.addresses) > 1, "connected_at": self.connected_at, "idle_since": self.last_used, **known}
         wire = socket.socket(fileno=os.dup(self.connection.fileno()))
 
         def give_up():
@@ -102,11 +102,13 @@ class Client:
             self.try_another_coordinator()
         self.recording.write(line)
 
-    def turns(self, longest_rest):
+    def turns(self, longest_rest, writes=False):
         """Counts from 1 until the recording ends, connected at each turn."""
         serials = itertools.count(1)
         while not self.recording.ending.wait(self.random.uniform(0, longest_rest) if self.connection or self.is_probe else 0):
-            if self.connection or self.connect():
+            if writes and self.recording.writers_rest.is_set():
+                time.sleep(0.1)
+            elif self.connection or self.connect():
                 yield next(serials)
 
     def send(self, statement, line):
@@ -124,13 +126,13 @@ class Client:
 
     def keep_books(self, writer):
         keeper = books.Bookkeeper(writer, self.random, self.recording.journal_lines)
-        for serial in self.turns(0.5):
+        for serial in self.turns(0.5, writes=True):
             kind, statements, effects = keeper.draw(serial, self.recording.next_wish())
             if self.transact(writer, serial, kind, statements, effects):
                 keeper.committed(kind, serial, effects)
 
     def keep(self, keeper):
-        for serial in self.turns(1):
+        for serial in self.turns(1, writes=True):
             self.recording.latest[keeper.writer] = serial
             kind, statements, effects = keeper.draw(serial)
             statements.append(books.journal_entry(keeper.writer, serial, self.recording.journal_lines))
@@ -170,7 +172,7 @@ class Client:
 
     def append(self, writer):
         """Without BEGIN there is no id to ask about, so only reads can tell what became of these."""
-        for serial in self.turns(0.3):
+        for serial in self.turns(0.3, writes=True):
             with self.operation("write", writer=writer, serial=serial, kind="autocommit", effects={}, counts=[]) as line:
                 line["commit_sent"] = now()
                 self.send(books.journal_entry(writer, serial, self.recording.journal_lines, by_copy=serial % 2), line)
@@ -204,7 +206,7 @@ class Client:
     def reside(self):
         """Gives each of its sessions a setting, prepared statements and a temporary table, and keeps using them."""
         settled = None
-        for serial in self.turns(0.5):
+        for serial in self.turns(0.5, writes=True):
             if settled is not self.connection:
                 with self.operation("settle") as line:
                     self.connection.execute(f"SET resident.mark = '{serial}'; CREATE TEMPORARY TABLE IF NOT EXISTS belongings (n int) DISTRIBUTED BY (n)")
@@ -292,6 +294,7 @@ class Recording:
         self.lines, self.in_flight, self.asked_about, self.is_paged = [], {}, [], is_paged
         self.latest = Counter()  # the serial that a writer last began
         self.wishes = queue.SimpleQueue()  # kinds of transaction that somebody would like to see next
+        self.writers_rest = threading.Event()
         self.ending, self.lock, self.threads = threading.Event(), threading.Lock(), []
 
     def write(self, line):

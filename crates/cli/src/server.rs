@@ -27,11 +27,15 @@ const CONTROL_THREADS: usize = 2;
 pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
+pub const SESSION_THREAD_NAME: &str = "session";
 const MOST_SESSION_THREADS: usize = 8;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DISK_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// A process that has failed is ended by the kernel after so many seconds, if it is stuck in writing down why.
+const SECONDS_TO_EXIT: u32 = 3;
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
 const GATHERING_PATIENCE: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
@@ -105,7 +109,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
-    let sessions = runtime("session", threads).build()?;
+    let sessions = runtime(SESSION_THREAD_NAME, threads).build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
@@ -119,6 +123,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
         let disk_failure = spill_disk_failure(broker.clone());
+        control.spawn(memory::keep_watching(tokio::time::sleep));
+        control.spawn(keep_trying_the_disk(broker.clone()));
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
@@ -130,6 +136,9 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
             failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
         }
     });
+    if !memory::disk_stuck_for().is_zero() {
+        nix::unistd::alarm::set(SECONDS_TO_EXIT);
+    }
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
 }
@@ -142,6 +151,15 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
             return error;
         }
+    }
+}
+
+/// An idle coordinator has nothing else by which to know its disk.
+async fn keep_trying_the_disk(broker: Arc<Broker>) {
+    loop {
+        tokio::time::sleep(if memory::is_disk_in_doubt() { DISK_CHECK_INTERVAL } else { DISK_TRIAL_INTERVAL }).await;
+        let broker = broker.clone();
+        let _ = tokio::task::spawn_blocking(move || broker.try_spill_disk(true)).await;
     }
 }
 

@@ -93,6 +93,9 @@ pub struct ClusterStatus {
     pub draining: Option<HostId>,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
+    /// The processes that answer, but do not do their work.
+    pub failing_coordinators: Vec<CoordinatorId>,
+    pub failing_copies: Vec<(SegmentId, Place)>,
 }
 
 /// Every copy of every segment, in the order of the segments.
@@ -291,6 +294,8 @@ impl Leader {
             version: state.version(),
             draining: state.draining(),
             error,
+            failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),
+            failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),
         })
     }
 }

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use imbl::Vector;
 use model::call::Address;
 use model::catalog::CatalogChange;
 use model::config::ConfigDigest;
-use model::{CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term};
-use protocol::{ClusterLayout, Heartbeat, Place, RouteTarget, Watermark, WitnessUpdate};
+use model::{
+    CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term,
+};
+use protocol::{ClusterLayout, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
 use roaring::RoaringBitmap;
 
+use crate::checkups::{CheckUp, Vitals};
 use crate::cluster_status::Assignment;
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
@@ -58,6 +61,8 @@ model::formats! {
         3 => watermark: Watermark,
     }
 
+    #[since(V3)] call CheckUp { 0 => is_unfit: bool }
+    struct Vitals { 0 => incarnation: Incarnation, 1 => disk_trouble: Duration, 2 => applied: Option<CommitNumber> }
     call GetClusterStatus {}
 
     struct ClusterStatus {
@@ -69,6 +74,8 @@ model::formats! {
         5 => error: Option<SqlError>,
         6 => version: FormatVersion,
         7 => draining: Option<HostId>,
+        #[advisory(V3)] 180 => failing_coordinators: Vec<CoordinatorId>,
+        #[advisory(V3)] 181 => failing_copies: Vec<(SegmentId, Place)>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }

@@ -5,7 +5,7 @@
 //! several times in a row. So nothing moves when the copies are really down, and a cut that stays as it is cannot pass
 //! the leadership round in a circle.
 //!
-//! **Its host is degraded.** Raft's own heartbeats are small enough to get through, and the other two are a majority
+//! **Its host is degraded, or it is unfit.** Raft's own heartbeats are small enough to get through, and the other two are a majority
 //! without its disk. But every plan and every result passes through the leader. In case it is leading itself that slows
 //! a host, a coordinator waits twice as long before each of its next such handovers.
 //!
@@ -116,7 +116,7 @@ impl Leader {
                 && handovers.penalty.lock().is_over(handovers.started.elapsed())
                 && let Some(successor) = self.fit_standby().await
             {
-                tracing::warn!("handing over to coordinator {successor}, since this host is much slower than the rest");
+                tracing::warn!("handing over to coordinator {successor}, since this host is failing or slow");
                 handovers.penalty.lock().impose(handovers.started.elapsed());
                 self.log.hand_over_to(successor).await;
             }

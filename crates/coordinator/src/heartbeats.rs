@@ -119,6 +119,14 @@ impl HeartbeatDriver {
         self.detector.lock().is_degraded(host)
     }
 
+    pub fn is_unfit_for_sessions(&self, host: HostId, disk_trouble: Duration) -> bool {
+        self.detector.lock().is_unfit_for_sessions(self.now(), host, disk_trouble)
+    }
+
+    pub fn is_failing(&self, (segment, place): CopyId) -> bool {
+        self.detector.lock().is_failing(self.now(), segment, place)
+    }
+
     pub fn outage(&self, state: &ClusterState) -> Outage {
         self.detector.lock().outage(self.now(), state)
     }
@@ -300,6 +308,7 @@ impl Leader {
             let oldest_snapshot = Some(self.oldest_snapshot());
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
+            detector.lock().note_leaders_host(applied.state.layout().coordinator_host(self.log.peers.me));
             oldest_snapshot.inspect(|oldest| gate.lock().note_oldest_snapshot(*oldest));
             let routes = self.routes_in_use.targets();
             detector.lock().note_routes_in_use(routes);

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::LocalLog;
+use crate::checkups::Checkups;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
@@ -46,6 +47,7 @@ pub struct Leader {
     pub(crate) log: ReplicatedLog,
     pub(crate) runtime: Handle,
     pub(crate) heartbeats: HeartbeatDriver,
+    pub(crate) checkups: Checkups,
     pub(crate) vouching: Vouching,
     pub(crate) pins: Pins,
     pub(crate) standby_pins: StandbyPins,
@@ -105,6 +107,7 @@ impl Leader {
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),
+            checkups: Checkups::default(),
             vouching,
             pins,
             routes_in_use: RoutesInUse::default(),
@@ -140,6 +143,7 @@ impl Leader {
             () = self.direct_copies() => {}
             () = self.act_on_reports() => {}
             never = self.call_empty_hosts() => match never {},
+            never = self.check_on_coordinators() => match never {},
             never = self.balance_reads() => match never {},
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},
@@ -185,7 +189,7 @@ impl Leader {
     }
 
     pub fn is_degraded(&self, coordinator: CoordinatorId) -> bool {
-        self.heartbeats.is_degraded(self.layout().coordinator_host(coordinator))
+        self.heartbeats.is_degraded(self.layout().coordinator_host(coordinator)) || self.is_unfit(coordinator)
     }
 
     /// Returns the coordinator that made the attestation, unless that is a process which has been replaced.

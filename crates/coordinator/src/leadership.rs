@@ -12,14 +12,16 @@ use std::time::Duration;
 use interconnect::{Credentials, Network};
 use model::config::{ClusterConfig, ConfigDigest};
 use model::directory::Directory;
-use model::{CoordinatorId, SqlError, SqlState, Term};
+use model::{CommitNumber, CoordinatorId, SqlError, SqlState, Term};
 use tokio::sync::{SetOnce, watch};
 
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
 use crate::snapshot::Pins;
-use crate::{ClientLease, Leader, LocalLog, cluster_status, drain, handover, later_fields, layout, version, vouching};
+use crate::{
+    ClientLease, Leader, LocalLog, checkups, cluster_status, drain, handover, later_fields, layout, version, vouching,
+};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -60,6 +62,7 @@ impl Coordinator {
         let clients = Arc::default();
         let log = SetOnce::new();
         let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, log, failure });
+        checkups::serve(&peers.network, &coordinator);
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
         layout::serve(&peers.network, &coordinator);
@@ -85,6 +88,16 @@ impl Coordinator {
     /// Returns if the log can no longer be kept, as when its disk fails. The process should then exit.
     pub async fn failure(&self) -> String {
         self.failure.wait().await.clone()
+    }
+
+    pub(crate) fn give_up(&self, reason: &str) {
+        // The first reason stands.
+        let _ = self.failure.set(reason.to_owned());
+    }
+
+    /// `None` until this coordinator has joined the others.
+    pub(crate) fn last_applied_commit(&self) -> Option<CommitNumber> {
+        self.log.get().map(|log| log.read(|state| state.commit()))
     }
 
     pub fn id(&self) -> CoordinatorId {

@@ -9,6 +9,7 @@
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
+//! | `checkups` | finds the coordinators that answer, but cannot do their work |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
@@ -25,6 +26,7 @@
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
+mod checkups;
 mod clients;
 mod cluster_status;
 mod compaction;

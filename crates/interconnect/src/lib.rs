@@ -22,6 +22,7 @@ mod watchdog;
 pub use calls::CallError;
 pub use inbox::allowance;
 pub use network::Network;
+pub use stalls::{LARGE_PACKET_BYTES, LinkTrial};
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams, without_large_dictionaries};
 pub use tasks::task_failed;
 pub use tcp::limit_backoff;

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use model::call::{Address, Lane};
+use model::version::FormatVersion;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -64,6 +65,8 @@ pub struct Network {
     estranged: Mutex<HashSet<Address>>,
     /// Some of the peers that a dial has failed to reach, since the list was last taken.
     unanswered_dials: Mutex<HashSet<Address>>,
+    /// Some of the peers to which a connection or a dial has stalled, since the list was last taken.
+    stalled_peers: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -81,6 +84,7 @@ impl Network {
             dials,
             estranged,
             unanswered_dials,
+            stalled_peers: Mutex::default(),
             handlers,
             mailboxes,
         })
@@ -137,6 +141,13 @@ impl Network {
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
         let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
         self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    /// Goes through the first part of a dial, and hangs up.
+    pub(crate) async fn prove_membership(&self, to: &str) -> io::Result<()> {
+        let mut stream = TcpStream::connect(to).await?;
+        stream.set_nodelay(true)?;
+        self.credentials.answer(&mut stream, to).await
     }
 
     fn open_link(&self, stream: TcpStream, cipher: Option<Cipher>) -> io::Result<(CloseOnDrop, FrameReader)> {
@@ -201,8 +212,23 @@ impl Network {
         std::mem::take(&mut self.unanswered_dials.lock())
     }
 
+    /// Returns the peers to which a connection has stalled, or a dial has timed out, since this was last called.
+    pub fn take_stalled_peers(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.stalled_peers.lock())
+    }
+
+    pub(crate) fn note_stalled_peer(&self, address: &str) {
+        let mut stalled = self.stalled_peers.lock();
+        if stalled.len() < MOST_UNANSWERED_DIALS {
+            stalled.insert(address.to_owned());
+        }
+    }
+
     fn note_failed_dial(&self, to: &str, error: &io::Error) {
         use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        if error.kind() == TimedOut && model::version::allows(FormatVersion::V2) {
+            self.note_stalled_peer(to);
+        }
         let mut unanswered = self.unanswered_dials.lock();
         if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
             && unanswered.len() < MOST_UNANSWERED_DIALS

@@ -17,8 +17,8 @@ use model::codec::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Network;
 use crate::network::{CloseOnDrop, Connection};
+use crate::{CallError, Network};
 
 const ROUND: Duration = Duration::from_secs(2);
 /// A connection in use is checked this often even if it has nothing waiting to be sent.
@@ -29,6 +29,47 @@ const QUICK_TRIAL: Duration = Duration::from_millis(250);
 const LONGEST_DIAL: Duration = Duration::from_secs(1);
 /// These rounds outlast the longest that a sound connection waits to retransmit after a partition has healed.
 const OVERTAKES_THAT_CONDEMN: u32 = 3;
+
+/// More than fits in any packet, even a jumbo frame.
+pub const LARGE_PACKET_BYTES: usize = 10 << 10;
+const LONGEST_LARGE_ECHO: Duration = Duration::from_secs(3);
+
+/// What became of a large echo on a new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkTrial {
+    Passed,
+    /// It did not come back, though the peer answered small packets promptly both before and after.
+    OnlySmallPackets,
+    Silent,
+}
+
+impl Network {
+    pub async fn try_link(self: &Arc<Self>, address: &str) -> LinkTrial {
+        // TLS has large packets of its own, so only the proof of membership is sure to be small.
+        let answers_small_packets =
+            async || matches!(timeout(LONGEST_DIAL, self.prove_membership(address)).await, Ok(Ok(())));
+        let large_echo = async {
+            let trial = self.clone().dial(address.to_owned(), Echo::LANE).await.ok()?;
+            let _close = CloseOnDrop(trial.link.clone());
+            trial.link.discard_unsent_on_close();
+            trial.call(address, &Echo(vec![0; LARGE_PACKET_BYTES].into())).await.ok()
+        };
+        if !answers_small_packets().await {
+            return LinkTrial::Silent;
+        }
+        match timeout(LONGEST_LARGE_ECHO, large_echo).await {
+            Ok(Some(_)) => LinkTrial::Passed,
+            Err(_) if answers_small_packets().await => LinkTrial::OnlySmallPackets,
+            _ => LinkTrial::Silent,
+        }
+    }
+
+    /// Whether a process is answering at this address, or has not begun to listen there. Otherwise this may wait for ever.
+    pub async fn answers_or_refuses(self: &Arc<Self>, address: &str) -> bool {
+        !matches!(self.call(address, &Echo(Bytes::new())).await, Err(CallError::NotSent(_) | CallError::Lost(_)))
+            || self.was_refused(address, Echo::LANE)
+    }
+}
 
 /// The peer sends these bytes back.
 pub(crate) struct Echo(pub(crate) Bytes);
@@ -68,6 +109,9 @@ async fn check(network: &Arc<Network>, address: Address, connection: Connection,
             let moved_before = connection.link.bytes_moved();
             sleep(ROUND).await;
             let is_crawling = connection.link.bytes_moved() - moved_before < TRIAL_BYTES as u64;
+            if is_crawling {
+                network.note_stalled_peer(&address);
+            }
             let is_overtaken = is_crawling && is_new_connection_quick(network, &address, turn).await;
             overtakes = if is_overtaken { overtakes + 1 } else { 0 };
         }

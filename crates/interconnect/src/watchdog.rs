@@ -7,11 +7,12 @@
 //! On a full network, the question, the query's plan and the end of a stream can each spend a long time in a queue, and a starved
 //! peer answers late. So a question is awaited while its link stays open, and a site gets longer if a plan or an end may be on its way.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use model::Site;
 use model::call::{Address, Call, Lane};
 
@@ -63,12 +64,24 @@ pub(crate) fn start(network: &Arc<Network>) {
     });
     let network = network.clone();
     tokio::spawn(async move {
-        let mut misses = HashMap::new();
+        let mut watch = Watch::default();
+        let mut questions = FuturesUnordered::new();
         let mut rounds = tokio::time::interval(ROUND);
         rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         for round in 1.. {
-            rounds.tick().await;
-            misses = check_waits(&network, &misses).await;
+            loop {
+                tokio::select! {
+                    Some((address, waits, statuses)) = questions.next() => watch.note_answer(address, waits, statuses),
+                    _ = rounds.tick() => break,
+                }
+            }
+            for (address, waits) in watch.next_questions(&network) {
+                let network = &network;
+                questions.push(async move {
+                    let statuses = ask(network, &address, &waits).await;
+                    (address, waits, statuses)
+                });
+            }
             network.close_idle_connections();
             if round % ROUNDS_BETWEEN_SWEEPS == 0 {
                 network.mailboxes.sweep();
@@ -115,35 +128,43 @@ async fn ask(network: &Arc<Network>, address: &str, waits: &[(Arc<Mailbox>, Site
     Vec::new()
 }
 
-/// Takes and returns each wait's count of misses. A wait that is new this round is only noted.
-async fn check_waits(network: &Arc<Network>, before: &HashMap<Wait, Misses>) -> HashMap<Wait, Misses> {
-    let mut misses = HashMap::new();
-    let mut by_peer = HashMap::<Address, Vec<(Arc<Mailbox>, Site)>>::new();
-    for mailbox in network.mailboxes.all() {
-        for (site, address) in mailbox.awaited() {
-            let wait = ((mailbox.query, mailbox.here), site);
-            misses.insert(wait, Misses::default());
-            if before.contains_key(&wait) {
-                by_peer.entry(address).or_default().push((mailbox.clone(), site));
+/// Each peer has one question at a time, so one that is slow to answer holds up no question to another.
+#[derive(Default)]
+struct Watch {
+    misses: HashMap<Wait, Misses>,
+    being_asked: HashSet<Address>,
+}
+
+impl Watch {
+    /// A wait that is new this round is only noted.
+    fn next_questions(&mut self, network: &Network) -> HashMap<Address, Vec<(Arc<Mailbox>, Site)>> {
+        let before = std::mem::take(&mut self.misses);
+        let mut by_peer = HashMap::<Address, Vec<_>>::new();
+        for mailbox in network.mailboxes.all() {
+            for (site, address) in mailbox.awaited() {
+                let wait = ((mailbox.query, mailbox.here), site);
+                self.misses.insert(wait, before.get(&wait).copied().unwrap_or_default());
+                if before.contains_key(&wait) && !self.being_asked.contains(&address) {
+                    by_peer.entry(address).or_default().push((mailbox.clone(), site));
+                }
             }
         }
+        self.being_asked.extend(by_peer.keys().cloned());
+        by_peer
     }
-    let questions = by_peer.iter().map(|(address, waits)| ask(network, address, waits));
-    let replies = join_all(questions.collect::<Vec<_>>()).await;
-    for (waits, statuses) in by_peer.values().zip(replies) {
+
+    fn note_answer(&mut self, address: Address, waits: Vec<(Arc<Mailbox>, Site)>, statuses: Vec<Status>) {
+        self.being_asked.remove(&address);
         for ((mailbox, site), status) in waits.iter().zip(statuses.into_iter().chain(std::iter::repeat(Status::Gone))) {
-            if status == Status::AtWork {
-                continue;
-            }
-            let wait = ((mailbox.query, mailbox.here), *site);
-            let gone = before[&wait].gone + u32::from(status == Status::Gone);
-            let all = before[&wait].all + 1;
-            misses.insert(wait, Misses { gone, all });
+            let Some(misses) = self.misses.get_mut(&((mailbox.query, mailbox.here), *site)) else { continue };
+            *misses = match status {
+                Status::AtWork => Misses::default(),
+                _ => Misses { gone: misses.gone + u32::from(status == Status::Gone), all: misses.all + 1 },
+            };
             // The wait may have ended while the question was open.
-            if (gone >= PATIENCE || all >= PATIENCE_IN_DOUBT) && mailbox.awaited().contains_key(site) {
+            if (misses.gone >= PATIENCE || misses.all >= PATIENCE_IN_DOUBT) && mailbox.awaited().contains_key(site) {
                 mailbox.fail(lost_contact(*site));
             }
         }
     }
-    misses
 }

@@ -2,7 +2,7 @@
 //!
 //! A session needs a log that keeps up, and a way to every primary. The leader sees to both for itself, by handing over. A
 //! standby that lacks either *forwards* its new clients to the leader, as it also does while its host is degraded. If
-//! that lasts, it ends the sessions that it has, whose statements could only wait.
+//! that lasts, it ends the sessions that it has, whose statements could only wait. It does so at once if the leader finds it unfit.
 //!
 //! A coordinator that has long had no leader at all ends its sessions too. It may be the one that is cut off, and a client
 //! tries another only when its connection breaks.
@@ -122,6 +122,7 @@ impl Fitness {
             let cut = |(host, probe): (&HostId, &HostProbe)| (probe.missed, Some(*host));
             let (missed, host) = probes.iter().map(cut).fold((lagged, None), Ord::max);
             let verdict = match host {
+                _ if link.news.borrow().unfit.contains(&me) => Verdict::Lost("its host is failing".to_owned()),
                 Some(host) if missed >= CHECKS_TO_END_SESSIONS => {
                     Verdict::Lost(format!("it cannot reach host {}", layout.host(host).name))
                 }

@@ -37,6 +37,7 @@ model::formats! {
         3 => has_queued_queries: bool,
         4 => linked: Vec<CoordinatorId>,
         5 => degraded: Vec<CoordinatorId>,
+        #[advisory(V3)] 180 => unfit: Vec<CoordinatorId>,
     }
 
     #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)> }

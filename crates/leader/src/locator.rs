@@ -26,6 +26,7 @@ use crate::server::Server;
 
 /// Longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+const FIRST_LINK_PATIENCE: Duration = Duration::from_secs(1);
 /// A link is renewed this often, and at once when a lease is released.
 const RENEW_EVERY: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -81,11 +82,29 @@ impl Locator {
             match self.coordinator.leadership() {
                 Leadership::Here(_) => return Ok(None),
                 Leadership::Elsewhere(leader, _) => {
+                    self.refuse_if_unfit().await?;
                     return Ok((!standbys_have_sessions() || self.fitness.is_impaired()).then_some(leader));
                 }
                 Leadership::Unknown => tokio::time::timeout_at(deadline, changed).await.map_err(|_| no_leader())?,
             }
         }
+    }
+
+    /// A client that is forwarded would still depend on this process and its links. Drivers try their next address on 57P03.
+    async fn refuse_if_unfit(&self) -> Result<()> {
+        if !standbys_have_sessions() {
+            return Ok(());
+        }
+        // A process that has only just started learns the verdict as its first link opens.
+        let mut links = self.link.subscribe();
+        let _ = timeout(FIRST_LINK_PATIENCE, links.wait_for(Option::is_some)).await;
+        let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
+        if self.link.borrow().as_ref().is_some_and(is_unfit) {
+            return Err(no_leader()
+                .detail("This coordinator's host is failing.")
+                .hint("Connect to another of the cluster's three."));
+        }
+        Ok(())
     }
 
     /// Returns the reason, when this coordinator has long been unable to serve its sessions, though another might.

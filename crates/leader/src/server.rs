@@ -49,6 +49,8 @@ pub(crate) struct News {
     /// The coordinators that have a link.
     pub linked: Vec<CoordinatorId>,
     pub degraded: Vec<CoordinatorId>,
+    /// The coordinators that should leave their clients to the others.
+    pub unfit: Vec<CoordinatorId>,
 }
 
 pub(crate) struct Server {
@@ -184,6 +186,7 @@ impl Server {
             has_queued_queries: self.admission.has_waiters(),
             linked: coordinator_ids().filter(|id| self.table_of(*id).is_some()).collect(),
             degraded: coordinator_ids().filter(|id| leader.is_degraded(*id)).collect(),
+            unfit: coordinator_ids().filter(|id| leader.is_unfit(*id)).collect(),
         });
         *self.news.lock() = Some((Instant::now(), news.clone()));
         news

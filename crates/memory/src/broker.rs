@@ -147,6 +147,11 @@ impl Broker {
         self.spill_area.check_disk()
     }
 
+    /// Makes, writes and reads back a temporary file, so that [`crate::disk_trouble`] is known though nothing spills.
+    pub fn try_spill_disk(&self, flushes: bool) {
+        self.spill_area.try_the_disk(flushes);
+    }
+
     /// The bytes that spill files take on disk.
     pub fn spill_bytes(&self) -> u64 {
         self.spill_area.used()

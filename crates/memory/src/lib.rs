@@ -16,6 +16,8 @@
 //! | syntax trees and plans | `weighing`: measured as they grow |
 //!
 //! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.
+//!
+//! `disk_watch` is here because spill files are the lowest layer that uses the disk.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -29,6 +31,7 @@ compile_error!("the memory guard stops a query by unwinding it, so Ledgerline ca
 
 mod broker;
 mod caching;
+mod disk_watch;
 mod global;
 mod guard;
 mod heap;
@@ -44,6 +47,7 @@ mod weighing;
 
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
+pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_in_doubt, keep_watching, watched};
 pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;

@@ -19,6 +19,8 @@ use model::codec::{self, Budget, DecodeError, Decoder, EncodeError, Encoder, For
 use model::{Result, SqlError};
 use parking_lot::{Mutex, RwLock};
 
+use crate::disk_watch::{DiskWork, watched};
+
 thread_local! {
     /// Where the values that this thread decodes go, during [`PageFile::page_decoded`].
     static DECODED_GO_TO: RefCell<Option<Arc<PageFile>>> = const { RefCell::new(None) };
@@ -79,11 +81,12 @@ impl PageFile {
         let length = i32::try_from(bytes.len()).map_err(io::Error::other)? as u32;
         let file = match self.file.get() {
             Some(file) => file,
-            None => tempfile::tempfile_in(&self.dir).map(|file| self.file.get_or_init(|| file))?,
+            None => watched(DiskWork::Write, || tempfile::tempfile_in(&self.dir))
+                .map(|file| self.file.get_or_init(|| file))?,
         };
         let offset = self.space.lock().take(size_class(length));
         let slot = Slot { owner: self.clone(), offset, length, checksum: crc32fast::hash(bytes) };
-        file.write_all_at(bytes, offset).map(|()| slot)
+        watched(DiskWork::Write, || file.write_all_at(bytes, offset)).map(|()| slot)
     }
 }
 
@@ -128,7 +131,8 @@ impl Slot {
 
     fn encoding(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.length as usize];
-        self.owner.file.get().expect("a slot has been written").read_exact_at(&mut bytes, self.offset)?;
+        let file = self.owner.file.get().expect("a slot has been written");
+        watched(DiskWork::Read, || file.read_exact_at(&mut bytes, self.offset))?;
         if crc32fast::hash(&bytes) != self.checksum {
             return Err(io::Error::other("a temporary file failed its checksum"));
         }

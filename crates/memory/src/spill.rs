@@ -123,9 +123,9 @@ impl SpillWriter {
         let contents = &mut self.contents;
         let file = match &mut contents.file {
             Some(file) => file,
-            none => none.insert(contents.area.observe(tempfile::tempfile_in(&contents.area.dir))?),
+            none => none.insert(contents.area.write(|| tempfile::tempfile_in(&contents.area.dir))?),
         };
-        contents.area.observe(file.write_all_at(&block, contents.bytes))?;
+        contents.area.write(|| file.write_all_at(&block, contents.bytes))?;
         contents.rows += batch.rows() as u64;
         contents.flat_bytes += batch.flat_bytes() as u64;
         contents.count(block.len() as u64, &self.meter)
@@ -179,13 +179,13 @@ impl SpillReader {
         let file = self.contents.file.as_ref().expect("a spill file with bytes has been made");
         let mut header = self.header.unwrap_or_default();
         if self.header.is_none() {
-            self.contents.area.observe(file.read_exact_at(&mut header, self.offset))?;
+            self.contents.area.read(|| file.read_exact_at(&mut header, self.offset))?;
         }
         let length = body_length(&header);
         let start = self.offset + HEADER_BYTES as u64;
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
-        self.contents.area.observe(file.read_exact_at(&mut block, start))?;
+        self.contents.area.read(|| file.read_exact_at(&mut block, start))?;
         let (body, next) = unseal(&header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
@@ -215,7 +215,7 @@ pub struct SpillBlocks {
 
 impl SpillBlocks {
     pub(crate) fn new(area: Arc<SpillArea>, meter: Arc<Meter>) -> Result<Self> {
-        let file = area.observe(tempfile::tempfile_in(&area.dir))?;
+        let file = area.write(|| tempfile::tempfile_in(&area.dir))?;
         Ok(Self { file, counted: Mutex::new(Contents::new(area.clone())), area, meter })
     }
 
@@ -231,7 +231,7 @@ impl SpillBlocks {
         let start = counted.bytes;
         counted.count(blocks.len() as u64, &self.meter)?;
         drop(counted);
-        self.area.observe(self.file.write_all_at(blocks, start))?;
+        self.area.write(|| self.file.write_all_at(blocks, start))?;
         Ok(start)
     }
 
@@ -240,7 +240,7 @@ impl SpillBlocks {
         let length = (place.end - place.start) as usize;
         crate::make_room(length)?;
         let mut block = vec![0; length];
-        self.area.observe(self.file.read_exact_at(&mut block, place.start))?;
+        self.area.read(|| self.file.read_exact_at(&mut block, place.start))?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         let length = unseal(header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
@@ -259,17 +259,17 @@ impl SpillPages {
     pub const CAPACITY: usize = Self::PAGE_BYTES - HEADER_BYTES;
 
     pub(crate) fn new(area: Arc<SpillArea>, meter: &Meter, pages: u64) -> Result<Self> {
-        let file = area.observe(tempfile::tempfile_in(&area.dir))?;
+        let file = area.write(|| tempfile::tempfile_in(&area.dir))?;
         let mut counted = Contents::new(area);
         counted.count(pages * Self::PAGE_BYTES as u64, meter)?;
         // Zeroes are the header of an empty page.
-        counted.area.observe(file.set_len(counted.bytes))?;
+        counted.area.write(|| file.set_len(counted.bytes))?;
         Ok(Self { file, counted })
     }
 
     pub fn read(&self, page: u64) -> Result<Vec<u8>> {
         let mut block = [0; Self::PAGE_BYTES];
-        self.counted.area.observe(self.file.read_exact_at(&mut block, page * Self::PAGE_BYTES as u64))?;
+        self.counted.area.read(|| self.file.read_exact_at(&mut block, page * Self::PAGE_BYTES as u64))?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         Ok(unseal(header, rest)?.0.to_vec())
     }
@@ -278,7 +278,7 @@ impl SpillPages {
         assert!(contents.len() <= Self::CAPACITY, "{} bytes do not fit in a page", contents.len());
         let mut block = [&[0; HEADER_BYTES], contents].concat();
         seal(&mut block);
-        self.counted.area.observe(self.file.write_all_at(&block, page * Self::PAGE_BYTES as u64))
+        self.counted.area.write(|| self.file.write_all_at(&block, page * Self::PAGE_BYTES as u64))
     }
 }
 

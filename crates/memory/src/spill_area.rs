@@ -8,9 +8,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use model::{Result, SqlError, SqlState};
 use nix::errno::Errno;
+use nix::sys::statvfs::statvfs;
+
+use crate::disk_watch::{DiskWork, note_failure, watched};
 
 /// The disk's free space is looked at each time that spill files have grown by this much.
 pub(crate) const QUOTA_STRIDE: u64 = 64 << 20;
+const LEAST_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
+/// One statement may need this many files at once, on the copies of one host.
+const LEAST_FREE_INODES: u64 = 64;
 
 /// The folder that a process spills in.
 pub(crate) struct SpillArea {
@@ -29,8 +35,18 @@ impl SpillArea {
         self.used.load(Relaxed)
     }
 
+    pub(crate) fn read<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        // No other copy has a temporary file, so a failure to read one counts against the disk.
+        let outcome = watched(DiskWork::Read, call).inspect_err(|_| note_failure());
+        self.observe(outcome)
+    }
+
+    pub(crate) fn write<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        self.observe(watched(DiskWork::Write, call))
+    }
+
     /// A failing disk is a failure of the host, and no fault of the statement, which can be run again.
-    pub(crate) fn observe<T>(&self, outcome: io::Result<T>) -> Result<T> {
+    fn observe<T>(&self, outcome: io::Result<T>) -> Result<T> {
         outcome.map_err(|error| {
             if !is_disk_failure(&error) {
                 return error.into();
@@ -44,13 +60,35 @@ impl SpillArea {
         if !self.is_suspect.swap(false, Relaxed) {
             return Ok(());
         }
-        let try_the_disk = || {
-            let file = tempfile::tempfile_in(&self.dir)?;
-            file.write_all_at(&[0], 0)?;
-            file.sync_all()?;
-            file.read_exact_at(&mut [0], 0)
+        self.write_and_read_back(true).or_else(|error| if is_disk_failure(&error) { Err(error) } else { Ok(()) })
+    }
+
+    /// A disk that is short of bytes fails no trial, since a rollback may cure that. One that has them and still takes no
+    /// file does, as when another program has used up its inodes.
+    pub(crate) fn try_the_disk(&self, flushes: bool) {
+        let trial = || {
+            let disk = watched(DiskWork::Read, || Ok(statvfs(&self.dir)?))?;
+            if disk.blocks_available() * disk.fragment_size() < LEAST_BYTES_FOR_A_TRIAL {
+                return Ok(());
+            }
+            // Some file systems do not count their inodes.
+            if disk.files() > 0 && disk.files_available() < LEAST_FREE_INODES {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.write_and_read_back(flushes)
         };
-        try_the_disk().or_else(|error| if is_disk_failure(&error) { Err(error) } else { Ok(()) })
+        if trial().is_err() {
+            note_failure();
+        }
+    }
+
+    fn write_and_read_back(&self, flushes: bool) -> io::Result<()> {
+        let file = watched(DiskWork::Write, || tempfile::tempfile_in(&self.dir))?;
+        watched(DiskWork::Write, || file.write_all_at(&[0], 0))?;
+        if flushes {
+            watched(DiskWork::Flush, || file.sync_data())?;
+        }
+        watched(DiskWork::Read, || file.read_exact_at(&mut [0], 0))
     }
 
     /// The quota: a process's spill files never take more than they leave free, so commits always have room.
@@ -58,7 +96,7 @@ impl SpillArea {
         if before / QUOTA_STRIDE == after / QUOTA_STRIDE {
             return Ok(());
         }
-        let disk = nix::sys::statvfs::statvfs(&self.dir).map_err(io::Error::from)?;
+        let disk = watched(DiskWork::Read, || Ok(statvfs(&self.dir)?))?;
         if after <= disk.blocks_available() * disk.fragment_size() {
             return Ok(());
         }

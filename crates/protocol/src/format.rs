@@ -106,6 +106,8 @@ model::formats! {
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
         #[advisory(V2)] 51 => load: u32,
+        #[advisory(V3)] 180 => disk_trouble: Option<Duration>,
+        #[advisory(V3)] 181 => blocked: Vec<HostId>,
     }
 
     enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }

@@ -38,7 +38,7 @@ mod timing;
 mod witnesses;
 mod write_gate;
 
-pub use failure_detector::{FailureDetector, PROBE_SILENCE, Penalty};
+pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use layout::{ClusterLayout, Host, VersionedLayout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};

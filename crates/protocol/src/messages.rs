@@ -126,6 +126,10 @@ pub struct Report {
     pub untidy: Vec<StorageId>,
     /// The mean number of query tasks that were lately running or ready to run, in thousandths.
     pub load: u32,
+    /// For how long its reads, writes, spills or trials have been stuck, very slow or failing, if they have.
+    pub disk_trouble: Option<Duration>,
+    /// The hosts to which its small packets get through, while large ones do not.
+    pub blocked: Vec<HostId>,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

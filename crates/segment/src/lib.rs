@@ -12,11 +12,12 @@
 //! | `compaction` | rewrites small, hollow and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
-//! | `probes`, `unreached`, `traffic` | checks that this host can reach the others, and how fast |
+//! | `probes`, `unreached`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
 
+mod blocked;
 mod compaction;
 mod fetch;
 mod format;
@@ -109,16 +110,18 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)
     });
-    answer(&network, &server, move |server, call: Compact| compaction::compact(server, broker.clone(), call));
+    let lender = broker.clone();
+    answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
 
     let address = config.slot_address(host, slot);
     let listening = network.listen(&address).await;
     listening.map_err(|error| SqlError::from(error).context(format!("listening on {address}")))?;
     tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
     tokio::select! {
-        failure = upkeep::run(&server) => failure,
+        failure = upkeep::run(&server, &broker) => failure,
         never = server.probes.run(&server.peers) => Ok(never),
         never = server.unreached.run(&network, &directory) => Ok(never),
+        never = server.blocked.run(&network, &directory) => Ok(never),
         never = server.traffic.watch() => Ok(never),
     }
 }

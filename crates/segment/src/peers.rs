@@ -11,7 +11,7 @@ use bytes::Bytes;
 use interconnect::{CallError, Network};
 use model::call::{Address, Call, Lane};
 use model::directory::Directory;
-use model::{Result, SegmentId, SqlError};
+use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use protocol::{Member, Place, Replica};
 use storage::{FileId, OtherCopy, Store};
@@ -120,7 +120,11 @@ impl Peers {
     }
 
     pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
-        self.network.call(&self.address_of(place)?, call).await
+        self.call_on(C::LANE, place, call).await
+    }
+
+    pub async fn call_on<C: Call>(&self, lane: Lane, place: Place, call: &C) -> Result<C::Reply, CallError> {
+        self.network.call_on(lane, &self.address_of(place)?, call).await
     }
 
     /// Whether any part of a file or a manifest has arrived within the last `period`.
@@ -168,11 +172,12 @@ impl Peers {
         Box::new(move |file, offset, length| {
             let (peers, (sender, result)) = (peers.clone(), mpsc::channel());
             runtime.spawn(async move { sender.send(peers.range_from_any(file, offset, length).await) });
-            result.recv().ok().flatten().ok_or_else(|| SqlError::corrupted(format!("no other copy has file {file}")))
+            result.recv().unwrap_or_else(|_| Err(SqlError::interrupted("the copy is stopping")))
         })
     }
 
-    async fn range_from_any(&self, file: FileId, offset: u64, length: usize) -> Option<Bytes> {
+    async fn range_from_any(&self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        let began = Instant::now();
         let mut bytes = Vec::with_capacity(length);
         for place in self.places() {
             while bytes.len() < length
@@ -182,7 +187,14 @@ impl Peers {
                 bytes.extend_from_slice(&chunk);
             }
         }
-        (bytes.len() == length).then(|| bytes.into())
+        if bytes.len() == length {
+            Ok(bytes.into())
+        } else if self.silent.lock().values().any(|since| *since >= began) {
+            Err(SqlError::unavailable(Site::Segment(self.segment))
+                .detail("One copy's disk cannot be read, and another copy does not answer."))
+        } else {
+            Err(SqlError::corrupted(format!("no other copy has file {file}")))
+        }
     }
 
     /// Waits until the copy at `place`, if it is the primary now, is no longer a member. For any other copy it never

@@ -4,7 +4,8 @@
 //! copies, which the leader names in a [`ProbePlan`], and each copy reports the hosts that have stopped answering it.
 //!
 //! A probe is so small that it gets through a link that is of no use for rows. So neighbours also send each other a
-//! [`BandwidthProbe`] now and then, on another connection.
+//! [`BandwidthProbe`] now and then, on another connection. Between other hosts, a probe now and then fills a large packet.
+//! If either kind stalls, [`crate::blocked`] looks into it.
 //!
 //! Invariant: a link is called slow only when small probes keep overtaking its bandwidth probes. A process that is
 //! paused or starved holds up both alike.
@@ -29,6 +30,7 @@ const BANDWIDTH_PROBE_BYTES: usize = 256 << 10;
 const QUICK_TRANSFER: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
 const SLOW_TRANSFER: Duration = Duration::from_millis(750);
+const LARGE_PROBE_EVERY: Duration = Duration::from_secs(5);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
 pub struct Probe;
@@ -137,11 +139,19 @@ impl Probes {
 
 impl Probed {
     async fn keep_probing(&self, peers: &Peers) {
-        let ProbeTarget { place, interval, .. } = self.target;
+        let ProbeTarget { place, interval, bandwidth_probe_interval } = self.target;
+        let is_measured = bandwidth_probe_interval.is_some();
         // So that they do not all fall due together.
         sleep(interval.saturating_sub(HEARTBEAT).mul_f64(rand::random())).await;
+        let mut large_probe_at = Instant::now();
         loop {
-            let has_answered = peers.call(place, &Probe).await.is_ok();
+            let has_answered = if !is_measured && large_probe_at.elapsed() >= LARGE_PROBE_EVERY.max(2 * interval) {
+                large_probe_at = Instant::now();
+                let probe = BandwidthProbe(vec![0; interconnect::LARGE_PACKET_BYTES].into());
+                peers.call_on(Probe::LANE, place, &probe).await.is_ok()
+            } else {
+                peers.call(place, &Probe).await.is_ok()
+            };
             if has_answered {
                 *self.answered.lock() = Instant::now();
                 self.bandwidth_probes.lock().overtakes.iter_mut().for_each(|overtakes| *overtakes += 1);

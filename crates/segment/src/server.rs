@@ -15,6 +15,7 @@ use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Repli
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
+use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
 use crate::mirroring::Stalls;
@@ -23,6 +24,10 @@ use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::traffic::Traffic;
 use crate::unreached::UnreachedHosts;
+
+const TRIAL_INTERVAL: Duration = Duration::from_secs(4);
+const LONGEST_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
+const SEGMENTS_AT_FULL_RATE: usize = 32;
 
 pub struct Server {
     pub segment: SegmentId,
@@ -35,6 +40,7 @@ pub struct Server {
     pub orphans: Orphans,
     pub probes: Probes,
     pub unreached: UnreachedHosts,
+    pub blocked: BlockedLinks,
     pub traffic: Traffic,
     load: Mutex<LoadGauge>,
     /// The prepares whose mirror is fetching too slowly, or not at all.
@@ -46,6 +52,8 @@ pub struct Server {
     pub backfill_rate: ByteSize,
     /// Bytes a second.
     pub scrub_rate: ByteSize,
+    /// How often a member tries a disk that seems well.
+    pub trial_interval: Duration,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
     /// Whether the last heartbeat told this copy not to fetch old files yet.
@@ -82,6 +90,7 @@ impl Server {
             orphans: Orphans::default(),
             probes,
             unreached: UnreachedHosts::default(),
+            blocked: BlockedLinks::default(),
             traffic,
             load: Mutex::new(LoadGauge::new()),
             lags,
@@ -89,6 +98,7 @@ impl Server {
             load_folder,
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(place.host),
+            trial_interval: trial_interval(config.segments_on_machine_of(place.host)),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),
             has_writers: AtomicBool::new(false),
@@ -153,6 +163,8 @@ impl Server {
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
             load: self.load.lock().read(task_time),
+            disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
+            blocked: self.blocked.hosts(),
         }))
     }
 
@@ -186,6 +198,11 @@ impl Server {
 /// A slot can be given to another segment's copy while a call to the old one is on its way.
 pub fn check_segment(here: SegmentId, wanted: SegmentId) -> Result<()> {
     if here == wanted { Ok(()) } else { Err(SqlError::interrupted(format!("segment {wanted} is no longer here"))) }
+}
+
+/// Where one machine plays many hosts, their trials would keep its disk busy.
+fn trial_interval(segments_on_machine: usize) -> Duration {
+    LONGEST_TRIAL_INTERVAL.min(TRIAL_INTERVAL * segments_on_machine.div_ceil(SEGMENTS_AT_FULL_RATE) as u32)
 }
 
 fn nobody_at(place: Place) -> Replica {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use memory::Broker;
 use model::{ByteSize, Result};
 use rand::seq::SliceRandom;
 use storage::Condition;
@@ -30,14 +31,15 @@ const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
 
 /// Returns only if the copy's folder or its log fails.
-pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
+pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallible> {
     tokio::select! {
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
         never = verify_after_start(server) => Ok(never),
         failure = scrub(server) => failure,
-        never = try_the_disk(server) => Ok(never),
+        never = try_the_disk(server, broker) => Ok(never),
+        never = memory::keep_watching(sleep) => Ok(never),
         failure = tidy(server) => failure,
         error = server.store.broken() => Err(error),
     }
@@ -191,22 +193,33 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     }
 }
 
-/// Makes trial flushes to measure the disk. A copy without a role has nothing else to flush, and giving it a role to
-/// find out whether its disk has recovered would hold up commits. A member also makes trial flushes after a slow one,
-/// to show quickly whether the slowness persists.
+/// Makes trial reads and writes, so that a disk which is stuck or failing shows while there is no work for it, and one that is
+/// well shows too: the leader relieves a host only if it knows the other hosts' disks to work.
 ///
-/// So does one that has had nothing to flush while transactions are open. They may be waiting for a slow host, which the
-/// leader relieves only if it knows the other hosts' disks to be quick.
-async fn try_the_disk(server: &Server) -> Infallible {
+/// Trials are frequent while the answer is awaited. A copy without a role gets one only when its disk has recovered. After
+/// a slow call or a failure, they show whether that persists. And open transactions may be waiting for a slow host.
+async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
+    let mut tried_at = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
         let files = server.store.files().clone();
-        let is_untried =
-            server.has_writers.load(Ordering::Relaxed) && !files.disk().has_flushed_within(LONGEST_UNTRIED);
-        if !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || is_untried {
-            // The disk keeps its own record of how it went.
-            let _ = blocking(move || Ok(files.try_a_flush()?)).await;
+        let is_due = tried_at.elapsed() >= server.trial_interval;
+        let is_in_doubt =
+            !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || memory::is_disk_in_doubt();
+        let is_awaited = is_due || server.has_writers.load(Ordering::Relaxed);
+        let flushes = is_in_doubt || (is_awaited && !files.disk().has_flushed_within(LONGEST_UNTRIED));
+        if !is_due && !flushes {
+            continue;
         }
+        tried_at = Instant::now();
+        let broker = broker.clone();
+        // The disk and its watch keep their own records of how it went.
+        let trial = move || {
+            files.try_a_read();
+            broker.try_spill_disk(false);
+            Ok(if flushes { files.try_a_flush() } else { Ok(()) }?)
+        };
+        let _ = blocking(trial).await;
     }
 }
 

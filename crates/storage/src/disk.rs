@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use memory::{DiskWork, watched};
 use parking_lot::Mutex;
 
 use crate::settings::Medium;
@@ -111,15 +112,19 @@ impl Disk {
     fn timed(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let began = Instant::now();
         self.record.lock().under_way.push(began);
-        let result = self.observe(flush());
+        let result = self.observe(watched(DiskWork::Flush, flush));
         let mut record = self.record.lock();
         let this = record.under_way.iter().position(|other| *other == began);
         record.under_way.swap_remove(this.expect("only this call removes what it added"));
         result.map(|()| record.note_flush(began, Instant::now()))
     }
 
+    pub(crate) fn write<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.observe(watched(DiskWork::Write, call))
+    }
+
     /// Notes the result of a write. A lack of space is left to [`Disk::examine`], since a rollback may cure it.
-    pub(crate) fn observe<T>(&self, result: io::Result<T>) -> io::Result<T> {
+    fn observe<T>(&self, result: io::Result<T>) -> io::Result<T> {
         if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::StorageFull) {
             self.record.lock().last_failure = Some(Instant::now());
         }
@@ -155,7 +160,7 @@ fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
 }
 
 fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let space = nix::sys::statvfs::statvfs(folder)?;
+    let space = watched(DiskWork::Read, || Ok(nix::sys::statvfs::statvfs(folder)?))?;
     Ok(space.blocks_available() * space.fragment_size())
 }
 

@@ -13,20 +13,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use columnar::FileBytes;
-use model::{Result, SqlError};
+use memory::{DiskWork, watched};
+use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
 use crate::{Disk, FileId, FileRecord, disk};
 
 const MOST_OPEN_FILES: usize = 256;
+/// Trial reads take turns among so many files.
+const MOST_FILES_TRIED: usize = 256;
 /// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
 const FLUSH_EVERY_BYTES: u64 = 8 << 20;
 const VERIFY_CHUNK_BYTES: usize = 256 << 10;
 /// What a read that bypasses the page cache asks of its buffer.
 const DIRECT_ALIGNMENT: usize = 4096;
 
-/// Reads a range of a file from another copy of the segment, blocking.
+/// Reads a range of a file from another copy of the segment, blocking. Fails with 57P03 if a copy that may have it is down.
 pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
 
 /// What is known of a file that the manifest names.
@@ -49,6 +52,7 @@ pub struct Files {
     doubts: AtomicU64,
     open: Mutex<HashMap<FileId, Arc<File>>>,
     drafts: AtomicU64,
+    trial_reads: AtomicU64,
     disk: Disk,
     other_copy: OtherCopy,
 }
@@ -80,6 +84,7 @@ impl Files {
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
             drafts: AtomicU64::new(0),
+            trial_reads: AtomicU64::new(0),
             disk,
             other_copy,
         }))
@@ -103,12 +108,13 @@ impl Files {
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.descriptor(id)?.read_exact_at(buffer, offset)
+        let file = self.descriptor(id)?;
+        watched(DiskWork::Read, || file.read_exact_at(buffer, offset))
     }
 
     /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
-        let file = File::open(self.path(record.id));
+        let file = watched(DiskWork::Read, || File::open(self.path(record.id)));
         let is_sound = file.and_then(|file| matches(&file, record, &mut |_| {})).unwrap_or(false);
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
@@ -144,7 +150,7 @@ impl Files {
 
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
-        let file = self.disk.observe(File::create_new(&path))?;
+        let file = self.disk.write(|| File::create_new(&path))?;
         Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
     }
 
@@ -153,6 +159,22 @@ impl Files {
         let mut draft = self.draft()?;
         draft.append(&[0; 4096])?;
         self.disk.flush(&draft.file)
+    }
+
+    /// Reads the start of some data file, past the page cache, for the sake of how long that takes. Damage is left to the scrub.
+    pub fn try_a_read(&self) {
+        let turn = self.trial_reads.fetch_add(1, Ordering::Relaxed) as usize;
+        let id = {
+            let present = self.present.lock();
+            present.keys().nth(turn % present.len().clamp(1, MOST_FILES_TRIED)).copied()
+        };
+        let Some(path) = id.map(|id| self.path(id)) else { return };
+        let mut space = vec![0; 2 * DIRECT_ALIGNMENT];
+        let start = space.as_ptr().align_offset(DIRECT_ALIGNMENT);
+        let buffer = &mut space[start..][..DIRECT_ALIGNMENT];
+        let mut read =
+            |flags: OFlag| File::options().read(true).custom_flags(flags.bits()).open(&path)?.read_at(buffer, 0);
+        let _ = watched(DiskWork::Read, || read(OFlag::O_DIRECT).or_else(|_| read(OFlag::empty())));
     }
 
     pub fn disk(&self) -> &Disk {
@@ -191,7 +213,7 @@ impl Files {
     fn open_and_cache(&self, id: FileId) -> io::Result<Arc<File>> {
         // Opened under the lock, so that a descriptor of a file that has just been replaced is never left cached.
         let mut open = self.open.lock();
-        let file = Arc::new(File::open(self.path(id))?);
+        let file = Arc::new(watched(DiskWork::Read, || File::open(self.path(id)))?);
         // A scan knows which parts it will want next, and the kernel does not.
         let _ = posix_fadvise(&*file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         if open.len() >= MOST_OPEN_FILES
@@ -230,7 +252,7 @@ fn matches(file: &File, record: &FileRecord, pace: &mut dyn FnMut(u64)) -> io::R
     let mut hasher = crc32fast::Hasher::new();
     let mut offset = 0;
     while offset < record.length {
-        let read @ 1.. = file.read_at(buffer, offset)? else { return Ok(false) };
+        let read @ 1.. = watched(DiskWork::Read, || file.read_at(buffer, offset))? else { return Ok(false) };
         hasher.update(&buffer[..read]);
         offset += read as u64;
         pace(read as u64);
@@ -251,7 +273,7 @@ pub struct Draft {
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         disk::check_room(&self.files.incoming, bytes.len() as u64)?;
-        self.files.disk.observe(self.file.write_all(bytes))?;
+        self.files.disk.write(|| self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;
         if self.length - self.flushed >= FLUSH_EVERY_BYTES {
@@ -277,7 +299,7 @@ impl Draft {
     pub fn publish(self, id: FileId) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files.disk.flush(&self.file)?;
-        self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
+        self.files.disk.write(|| fs::rename(&self.path, self.files.path(id)))?;
         // Without this flush, a power cut could leave a prepared transaction in the log but lose its file.
         if let Err(error) = self.files.disk.flush_folder(&self.files.dir) {
             // Nothing knows of a new file yet, so it would keep its room until the next start.
@@ -304,6 +326,22 @@ struct Reader {
     record: Arc<FileRecord>,
 }
 
+impl Reader {
+    fn fetch(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let id = self.record.id;
+        let bytes = memory::charge_to_process(|| {
+            self.files.note(id, Condition::Damaged);
+            (self.files.other_copy)(id, offset, length)
+        })?;
+        if bytes.len() == length { Ok(bytes) } else { Err(self.damaged()) }
+    }
+
+    fn damaged(&self) -> SqlError {
+        SqlError::corrupted(format!("file {} is damaged, and no other copy could supply it", self.record.id))
+            .hint("`ledgerline status` shows which processes are down.")
+    }
+}
+
 impl FileBytes for Reader {
     fn cache_key(&self) -> u64 {
         self.record.id.tenure.0 << 32 | u64::from(self.record.id.number)
@@ -316,7 +354,10 @@ impl FileBytes for Reader {
         if let Some(bytes) = &self.record.inline {
             buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
         } else if memory::charge_to_process(|| self.files.read_at(self.record.id, offset, buffer)).is_err() {
-            buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
+            // With a disk that cannot be read here and no other copy up, both copies are down, and nothing is known to be lost.
+            let explain =
+                |error: SqlError| if error.state == SqlState::CANNOT_CONNECT_NOW { error } else { self.damaged() };
+            buffer.copy_from_slice(&self.fetch(offset, buffer.len()).map_err(explain)?);
         }
         Ok(())
     }
@@ -325,21 +366,13 @@ impl FileBytes for Reader {
         if self.record.inline.is_none()
             && let Ok(file) = memory::charge_to_process(|| self.files.descriptor(self.record.id))
         {
-            let _ = posix_fadvise(&*file, offset as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+            let advice = PosixFadviseAdvice::POSIX_FADV_WILLNEED;
+            let _ = watched(DiskWork::Read, || Ok(posix_fadvise(&*file, offset as i64, length as i64, advice)?));
         }
     }
 
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let id = self.record.id;
-        let fetched = memory::charge_to_process(|| {
-            self.files.note(id, Condition::Damaged);
-            (self.files.other_copy)(id, offset, length)
-        });
-        match fetched {
-            Ok(bytes) if bytes.len() == length => Ok(bytes),
-            _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))
-                .hint("`ledgerline status` shows which processes are down.")),
-        }
+        self.fetch(offset, length).map_err(|_| self.damaged())
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::frozen::Pulse;
 use crate::folder::{HostFolder, Process};
 
 /// The wait before a restart doubles from the first to the longest, while the child keeps dying young.
@@ -26,10 +27,10 @@ pub struct Child {
 }
 
 impl Child {
-    /// `arguments` are the subcommand and the flags that are particular to it.
-    pub fn start(folder: &HostFolder, process: Process, arguments: Vec<String>) -> Child {
+    /// `arguments` are the subcommand and the flags that are particular to it. A child whose `pulse` stops is killed, and started again.
+    pub fn start(folder: &HostFolder, process: Process, arguments: Vec<String>, pulse: Option<Pulse>) -> Child {
         let stop = CancellationToken::new();
-        Child { supervisor: tokio::spawn(supervise(folder.clone(), process, arguments, stop.clone())), stop }
+        Child { supervisor: tokio::spawn(supervise(folder.clone(), process, arguments, pulse, stop.clone())), stop }
     }
 
     /// Kills it at once. The future resolves when it has gone.
@@ -39,14 +40,21 @@ impl Child {
     }
 }
 
-async fn supervise(folder: HostFolder, process: Process, arguments: Vec<String>, stop: CancellationToken) {
+async fn supervise(
+    folder: HostFolder,
+    process: Process,
+    arguments: Vec<String>,
+    pulse: Option<Pulse>,
+    stop: CancellationToken,
+) {
     let mut delay = FIRST_DELAY;
     while !stop.is_cancelled() {
         let began = Instant::now();
-        let has_given_up = run_once(&folder, process, &arguments, &stop).await.unwrap_or_else(|error| {
-            tracing::error!("cannot run {process}: {error}");
-            false
-        });
+        let has_given_up =
+            run_once(&folder, process, &arguments, pulse.as_ref(), &stop).await.unwrap_or_else(|error| {
+                tracing::error!("cannot run {process}: {error}");
+                false
+            });
         let died_young = began.elapsed() <= if has_given_up { LONGEST_START } else { LONGEST_DELAY };
         delay = if died_young { LONGEST_DELAY.min(2 * delay) } else { FIRST_DELAY };
         stop.run_until_cancelled(tokio::time::sleep(delay)).await;
@@ -58,6 +66,7 @@ async fn run_once(
     folder: &HostFolder,
     process: Process,
     arguments: &[String],
+    pulse: Option<&Pulse>,
     stop: &CancellationToken,
 ) -> io::Result<bool> {
     let log = folder.open_log(process)?;
@@ -72,6 +81,13 @@ async fn run_once(
             return status;
         }
         folder.clear_error(process);
+        if let Some((pulse, pid)) = pulse.zip(child.id()) {
+            tokio::select! {
+                status = child.wait() => return status,
+                () = pulse.stopped(pid) => tracing::warn!("{process} has frozen, and will be killed"),
+            }
+            child.start_kill()?;
+        }
         child.wait().await
     };
     let Some(status) = stop.run_until_cancelled(ended).await.transpose()? else {

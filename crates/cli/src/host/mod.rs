@@ -9,6 +9,7 @@
 
 mod child;
 mod discovery;
+mod frozen;
 pub mod machine;
 mod starvation;
 
@@ -31,7 +32,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
 use self::discovery::Discovery;
+use self::frozen::Pulse;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
+use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
 use crate::{folder_version, layout_file, leader, log_writer, secrets};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
@@ -185,7 +188,7 @@ impl Children {
         let mut question = AwaitAssignment { host, config_digest: directory.current().digest(), known: None };
         loop {
             let config = &directory.current();
-            self.conform_coordinators(config, host).await;
+            self.conform_coordinators(network, config, host).await;
             let announced = question.known.as_ref().and_then(|known| known.layout_version);
             // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
@@ -213,13 +216,18 @@ impl Children {
     }
 
     /// The folder of a coordinator that has moved away is kept. It does no harm, and may be the last copy of the log.
-    async fn conform_coordinators(&mut self, config: &ClusterConfig, host: HostId) {
+    async fn conform_coordinators(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) {
         let wanted: Vec<_> = config.coordinators_on(host).map(|id| (id, config.generations().of(id))).collect();
         let moved = self.coordinators.extract_if(.., |coordinator, _| !wanted.contains(coordinator));
         join_all(moved.map(|(_, child)| child.stop())).await;
         for (id, generation) in wanted {
             let arguments = vec!["coordinator".into(), format!("--id={id}")];
-            let start = || Child::start(&self.folder, Process::Coordinator(id), arguments);
+            let ports = vec![
+                (config.coordinator_address(id), CONTROL_THREAD_NAME),
+                (config.motion_address(id), SESSION_THREAD_NAME),
+            ];
+            let pulse = Pulse { network: network.clone(), ports };
+            let start = || Child::start(&self.folder, Process::Coordinator(id), arguments, Some(pulse));
             self.coordinators.entry((id, generation)).or_insert_with(start);
         }
     }
@@ -229,7 +237,7 @@ impl Children {
         join_all(self.running.extract_if(.., |copy, _| !assigned.contains(copy)).map(|(_, child)| child.stop())).await;
         for &(segment, slot) in assigned {
             let arguments = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
-            let start = || Child::start(&self.folder, Process::Segment(segment), arguments);
+            let start = || Child::start(&self.folder, Process::Segment(segment), arguments, None);
             self.running.entry((segment, slot)).or_insert_with(start);
         }
         self.empty_trash();

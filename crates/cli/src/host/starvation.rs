@@ -15,7 +15,7 @@ pub fn answer_about_starvation(network: &Network, folder: &HostFolder) {
 }
 
 /// A thread that is stopped, deadlocked or waiting for a disk is not runnable.
-fn has_runnable_thread(pid: u32, name: &str) -> bool {
+pub fn has_runnable_thread(pid: u32, name: &str) -> bool {
     let name_and_state = format!(" ({name}) R ");
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     threads

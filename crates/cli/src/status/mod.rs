@@ -99,7 +99,11 @@ pub struct ProcessStatus {
 impl ProcessStatus {
     /// Says in a few words why a process that is not up is being waited for.
     pub fn trouble(&self) -> String {
-        let state = if self.state == State::Syncing { "is catching up" } else { "does not answer" };
+        let state = match self.state {
+            State::Syncing => "is catching up",
+            State::Failing => "does not do its work",
+            _ => "does not answer",
+        };
         let error = self.error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
         format!("{} on {} {state}{error}", self.process, self.host)
     }
@@ -116,6 +120,8 @@ pub enum State {
     Up,
     /// It answers, but is not yet one of two whole copies.
     Syncing,
+    /// It answers, but its disk is stuck or failing, it keeps dying, it cannot exchange rows with some host, or its log lags.
+    Failing,
     /// It is running, but the leader, if there is one, does not hear from it.
     Silent,
     Down,
@@ -292,18 +298,24 @@ fn processes_of(
             process,
         }
     };
+    let state_of_coordinator = |id| match cluster_status {
+        Some(cluster_status) if cluster_status.failing_coordinators.contains(&id) => State::Failing,
+        _ => State::Up,
+    };
     let coordinators =
         config.coordinator_ids().filter(|id| layout.coordinator_host(*id) == host).map(|id| match cluster_status {
             Some(cluster_status) if cluster_status.leader == id => {
-                describe(Process::Coordinator(id), "coordinator", State::Up)
+                describe(Process::Coordinator(id), "coordinator", state_of_coordinator(id))
             }
             Some(cluster_status) if cluster_status.standbys.contains(&id) => {
-                describe(Process::Coordinator(id), "standby", State::Up)
+                describe(Process::Coordinator(id), "standby", state_of_coordinator(id))
             }
             _ => describe(Process::Coordinator(id), "standby", State::Silent),
         });
     let copies = roster.copies.iter().filter(|copy| copy.place.host == host).map(|copy| {
-        describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state_of(copy))
+        let is_failing = cluster_status.is_some_and(|it| it.failing_copies.contains(&(copy.segment, copy.place)));
+        let state = if is_failing && copy.is_up { State::Failing } else { state_of(copy) };
+        describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state)
     });
     std::iter::once(describe(Process::Host, "host", State::Up)).chain(coordinators).chain(copies).collect()
 }

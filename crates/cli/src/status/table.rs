@@ -61,7 +61,7 @@ fn verdict(status: &Status) -> &'static str {
         }
         Status { term: Some(_), .. } => "degraded: some segments cannot take writes",
         _ if status.processes.iter().all(|process| process.pid.is_none()) => "stopped",
-        _ => "without a leader",
+        _ => "without a leader, or else its leader does not answer this machine",
     }
 }
 
@@ -120,6 +120,9 @@ fn trouble(process: &ProcessStatus) -> Option<String> {
         (Some(it), _) => format!("{} backfilled, with {} to go", percent(it.done()), HumanBytes(it.missing_bytes)),
         (None, State::Syncing) if process.role == "primary" => "without a whole mirror".to_owned(),
         (None, State::Syncing) => "catching up, or being checked".to_owned(),
+        (None, State::Failing) => {
+            "answering, but not doing its work: look at its disk, its network and its log".to_owned()
+        }
         (None, State::Silent) => "running, but not answering".to_owned(),
         (None, State::Down) => "not running".to_owned(),
     };
@@ -135,6 +138,7 @@ fn state_name(state: State) -> &'static str {
     match state {
         State::Up => "up",
         State::Syncing => "syncing",
+        State::Failing => "failing",
         State::Silent => "silent",
         State::Down => "down",
     }

@@ -202,7 +202,8 @@ impl Writer {
             return Ok(());
         }
         let (changes, callbacks): (Vec<_>, Vec<_>) = writes.drain(..).unzip();
-        report(flush(&self.database, &changes), callbacks)
+        let outcome = memory::watched(memory::DiskWork::Flush, || Ok(flush(&self.database, &changes)));
+        report(outcome.unwrap_or_else(|error| Err(error.into())), callbacks)
     }
 
     /// A crash leaves either the old file or the new one.

@@ -4,7 +4,8 @@
 //! *benched*. A mirror talks only to its own primary, so most of a benched host's copies stay where they are.
 //!
 //! Invariant: a cut is believed only while both ends report it, and neither has been silent to the leader. So a process
-//! that is dead, paused or starved is never taken for one.
+//! that is dead, paused or starved is never taken for one. A link that is *blocked*, and drops only large packets, counts as a cut
+//! too. One end's word is enough for that, since it has seen the other answer small ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,7 +24,10 @@ pub(super) struct Cuts {
     last_reported: BTreeMap<[HostId; 2], Duration>,
     /// Since when both ends have been reporting each cut that they report now.
     reported_since: BTreeMap<[HostId; 2], Duration>,
+    /// When each cut that is only a blocked link was last reported as one.
+    last_blocked: BTreeMap<[HostId; 2], Duration>,
     benched: BTreeSet<HostId>,
+    pub leaders_host: Option<HostId>,
 }
 
 impl Cuts {
@@ -31,12 +35,16 @@ impl Cuts {
         let complaints: BTreeSet<_> = sightings.complaints(now).collect();
         let mutual = complaints.iter().filter(|(from, to)| from < to && complaints.contains(&(*to, *from)));
         let since = |cut| (cut, self.reported_since.get(&cut).copied().unwrap_or(now));
-        self.reported_since = mutual.map(|(from, to)| since([*from, *to])).collect();
+        let blocked = sightings.blocked_links(now);
+        let cuts = mutual.map(|(from, to)| [*from, *to]).chain(blocked.iter().copied());
+        self.reported_since = cuts.map(since).collect();
         // The copies do not know how late the cluster is running, so the leader waits out the rest of the stretched limit.
         let wait = sightings.patience().stretch(PROBE_SILENCE) - PROBE_SILENCE;
         let believed = self.reported_since.iter().filter(|(_, since)| now >= **since + wait);
         self.last_reported.extend(believed.map(|(cut, _)| (*cut, now)));
         self.last_reported.retain(|_, reported| now < *reported + REMEMBERED);
+        self.last_blocked.extend(blocked.into_iter().map(|cut| (cut, now)));
+        self.last_blocked.retain(|cut, reported| now < *reported + REMEMBERED && self.last_reported.contains_key(cut));
         self.benched = self.one_end_of_each(state);
     }
 
@@ -48,8 +56,13 @@ impl Cuts {
         self.benched.contains(&host)
     }
 
+    /// Whether it is benched for a link that drops large packets, which its coordinator's own probes cannot find.
+    pub fn is_benched_and_blocked(&self, host: HostId) -> bool {
+        self.is_benched(host) && self.last_blocked.keys().any(|cut| cut.contains(&host))
+    }
+
     /// The host with most cuts goes first. Among equals it is one without a coordinator, whose sessions must reach every
-    /// primary, and then the one with fewest primaries, so a choice stays made.
+    /// primary, then one that is not the leader's, and then the one with fewest primaries, so a choice stays made.
     fn one_end_of_each(&self, state: &ClusterState) -> BTreeSet<HostId> {
         let mut cuts: Vec<_> = self.last_reported.keys().collect();
         let mut primaries = BTreeMap::<HostId, i32>::new();
@@ -62,7 +75,8 @@ impl Cuts {
             let mut ends = BTreeMap::<HostId, usize>::new();
             cuts.iter().copied().flatten().for_each(|host| *ends.entry(*host).or_default() += 1);
             let worst = ends.into_iter().max_by_key(|(host, ends)| {
-                (*ends, !state.layout().coordinators.contains(host), -primaries.get(host).unwrap_or(&0))
+                let is_leaders = self.leaders_host == Some(*host);
+                (*ends, !state.layout().coordinators.contains(host), !is_leaders, -primaries.get(host).unwrap_or(&0))
             });
             let Some((host, _)) = worst else { return benched };
             cuts.retain(|cut| !cut.contains(&host));

@@ -1,4 +1,4 @@
-//! Finds the hosts that answer, but whose network or disk is far slower than the others'.
+//! Finds the hosts that answer, but whose network or disk is far slower than the others', or whose disk is stuck or failing.
 //!
 //! Every statement waits for its slowest segment, so such a host is *degraded*: it gives up its roles wherever another
 //! can take them, and if the leader is on it, the leader hands over. Its copies go on trying their links and their
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use model::HostId;
 
-use super::sightings::{FRESH, Sightings, has_quick_disk};
+use super::sightings::{FRESH, Sightings, has_failed_beside, has_failing_disk, has_quick_disk};
 use crate::{LinkSpeed, Report};
 
 /// Degradation is remembered this long after its last sign, so that a fault that comes and goes does not move roles
@@ -33,8 +33,7 @@ pub(super) struct DegradedHosts {
 
 impl DegradedHosts {
     pub fn review(&mut self, now: Duration, sightings: &Sightings) {
-        let mut reports = ReportsByHost::new();
-        sightings.answers(now).for_each(|(copy, report)| reports.entry(copy.place.host).or_default().push(report));
+        let reports = reports_by_host(now, sightings);
         let links = Links::of(&reports);
         let earlier = std::mem::take(&mut self.contrast_since);
         for (&host, its) in &reports {
@@ -42,6 +41,12 @@ impl DegradedHosts {
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
             let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
             let has_slow_disk = its.iter().filter(|report| report.slow_streak > SHARED_SLOW_STREAK).count() >= 2;
+            // One copy's trouble costs only that copy its role.
+            let mut troubles: Vec<_> =
+                its.iter().filter(|it| has_failing_disk(it)).flat_map(|it| it.disk_trouble).collect();
+            troubles.sort_unstable();
+            let shared_trouble = troubles.iter().rev().nth(1);
+            let has_failed_disk = shared_trouble.is_some_and(|it| is_known || stands_out_among(*it, host, &reports));
             if has_slow_network && links.are_mostly_quick_without(host) {
                 self.contrast_since.insert(host, *earlier.get(&host).unwrap_or(&now));
             }
@@ -49,6 +54,7 @@ impl DegradedHosts {
             let stands_out = self.contrast_since.get(&host).is_some_and(|since| now >= *since + FRESH);
             if (has_slow_network && (is_known || stands_out))
                 || (has_slow_disk && (is_known || most_disks_are_quick_without(host, &reports)))
+                || has_failed_disk
             {
                 self.last_seen.insert(host, now);
             }
@@ -69,6 +75,26 @@ impl DegradedHosts {
     pub fn has(&self, host: HostId) -> bool {
         self.last_seen.contains_key(&host)
     }
+}
+
+fn reports_by_host(now: Duration, sightings: &Sightings) -> ReportsByHost<'_> {
+    let mut reports = ReportsByHost::new();
+    sightings.answers(now).for_each(|(copy, report)| reports.entry(copy.place.host).or_default().push(report));
+    reports
+}
+
+/// Whether a disk on this host, which has been in trouble for this long, is clearly worse than most other hosts'.
+pub(super) fn has_disk_failed(now: Duration, sightings: &Sightings, host: HostId, trouble: Duration) -> bool {
+    !trouble.is_zero() && stands_out_among(trouble, host, &reports_by_host(now, sightings))
+}
+
+fn stands_out_among(trouble: Duration, host: HostId, reports: &ReportsByHost) -> bool {
+    let is_better = |its: &[&Report]| {
+        its.iter().any(|report| has_failed_beside(trouble, report))
+            && !its.iter().any(|report| has_failing_disk(report))
+    };
+    let better = reports.iter().filter(|(other, its)| **other != host && is_better(its)).count();
+    better > 0 && 2 * better >= reports.len()
 }
 
 fn most_disks_are_quick_without(host: HostId, reports: &ReportsByHost) -> bool {

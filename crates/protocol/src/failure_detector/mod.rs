@@ -13,6 +13,7 @@ mod cuts;
 mod degraded;
 mod hosts;
 mod penalty;
+mod restarts;
 mod roles;
 mod sightings;
 mod spares;
@@ -27,7 +28,9 @@ use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
 use self::degraded::DegradedHosts;
 pub use self::penalty::Penalty;
+pub use self::restarts::Restarts;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
+pub use self::sightings::FAILING_DISK;
 use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
@@ -79,6 +82,10 @@ impl FailureDetector {
     /// This leader was elected because the one on `host` fell silent.
     pub fn note_silent_at_election(&mut self, host: HostId) {
         self.sightings.hosts.note_silent_at_election(host);
+    }
+
+    pub fn note_leaders_host(&mut self, host: HostId) {
+        self.cuts.leaders_host = Some(host);
     }
 
     /// How late the leader's own timers have lately been. A starved leader hears everyone late.
@@ -153,6 +160,7 @@ impl FailureDetector {
             && [membership.primary?, mirror].iter().all(|member| membership.rank(member.place) < 2);
         let is_well = has_working_disk(report)
             && self.sightings.is_trusted(now, segment, mirror.place)
+            && !self.sightings.is_failing(now, segment, mirror.place)
             && !self.degraded.has(host)
             && !self.cuts.is_benched(host);
         (is_staying && is_well && is_caught_up(report, membership)).then_some(mirror)
@@ -218,6 +226,16 @@ impl FailureDetector {
     /// Whether this host answers, but is far slower than the others. A leader on such a host should hand over.
     pub fn is_degraded(&self, host: HostId) -> bool {
         self.degraded.has(host)
+    }
+
+    /// Whether a coordinator on this host, whose own disk has been in trouble for so long, should leave its clients to another.
+    pub fn is_unfit_for_sessions(&self, now: Duration, host: HostId, disk_trouble: Duration) -> bool {
+        self.cuts.is_benched_and_blocked(host) || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
+    }
+
+    /// Whether a copy answers but does not do its work, whether or not another has taken that over.
+    pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.sightings.is_failing(now, segment, place) || self.cuts.is_benched(place.host)
     }
 
     /// What this leader cannot serve. A copy counts as answering for as long as a silent primary would keep its role.

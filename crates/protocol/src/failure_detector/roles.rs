@@ -11,7 +11,9 @@ use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
-use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
+use super::sightings::{
+    Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_working_disk, is_caught_up,
+};
 use crate::{ClusterState, Command, Member, Membership, Place, Report, RouteTarget, WriteGate};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
@@ -220,7 +222,8 @@ impl<'a> Roles<'a> {
     /// runs many hosts, is no reason to move a role.
     fn has_worse_disk(&self, copy: &Report, other: &Report) -> bool {
         let is_too_slow = copy.slow_streak > self.stretch(SLOW_STREAK) && has_quick_disk(other);
-        (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow) && has_working_disk(other)
+        let has_failed = copy.disk_trouble.is_some_and(|trouble| has_failed_beside(trouble, other));
+        (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow || has_failed) && has_working_disk(other)
     }
 
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
@@ -283,8 +286,9 @@ impl<'a> Roles<'a> {
         self.cuts.is_benched(process.place.host)
     }
 
+    /// Whether it should have a role only while no other copy can take that.
     fn is_degraded(&self, process: Member) -> bool {
-        self.degraded.has(process.place.host)
+        self.degraded.has(process.place.host) || self.sightings.keeps_dying(self.now, self.segment, process.place)
     }
 
     fn is_draining(&self, process: Member) -> bool {
@@ -292,7 +296,10 @@ impl<'a> Roles<'a> {
     }
 
     fn is_trusted(&self, process: Member) -> bool {
-        self.is_unpunished(process) && !self.is_degraded(process) && !self.is_draining(process)
+        self.is_unpunished(process)
+            && !self.is_degraded(process)
+            && !self.is_draining(process)
+            && !self.answer_of(process).is_some_and(has_failing_disk)
     }
 
     fn is_unpunished(&self, process: Member) -> bool {

@@ -8,11 +8,19 @@ use std::time::Duration;
 use model::{HostId, SegmentId};
 
 use super::hosts::Hosts;
-use crate::{HEARTBEAT, Member, Membership, Patience, Penalty, Place, Report};
+use crate::{HEARTBEAT, Member, Membership, Patience, Penalty, Place, Report, Restarts};
 
 /// A report older than three heartbeats is no ground for giving a copy a role.
 pub(super) const FRESH: Duration = Duration::from_millis(1500);
 const QUICK_FLUSH: Duration = Duration::from_millis(250);
+/// A disk that has been in trouble for this long does not count as holding a copy that works.
+pub const FAILING_DISK: Duration = Duration::from_secs(5);
+/// After this long it loses its roles to a disk that has been shown to work. A flush is remembered for as long, so that one
+/// was made since the trouble began.
+const FAILED_DISK: Duration = Duration::from_secs(10);
+/// After this long, it is enough that the other disk has no trouble of its own.
+const LONG_FAILED_DISK: Duration = Duration::from_secs(30);
+const TOLERABLE_FLUSH: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 struct Sighting {
@@ -24,6 +32,7 @@ struct Sighting {
     /// Whether its port has been found closed since then.
     is_refusing: bool,
     distrust: Penalty,
+    restarts: Restarts,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +53,7 @@ impl Sightings {
         let is_same_process = sighting.report.as_ref().is_some_and(|last| last.incarnation == report.incarnation);
         let delay = if is_same_process { now.saturating_sub(sighting.heard_at + HEARTBEAT) } else { Duration::ZERO };
         self.hosts.heard(now, place.host, delay);
+        sighting.restarts.heard(now, report.incarnation);
         sighting.heard_at = now;
         sighting.is_refusing = false;
         sighting.report = Some(report);
@@ -123,7 +133,9 @@ impl Sightings {
         [membership.primary, membership.mirror].iter().all(|member| {
             let report = member.and_then(|member| self.answer_of(now, segment, member));
             let report = report.filter(|report| report.epoch == membership.epoch);
-            report.is_some_and(|report| is_caught_up(report, membership) && report.durable >= membership.base)
+            report.is_some_and(|report| {
+                is_caught_up(report, membership) && report.durable >= membership.base && !has_failing_disk(report)
+            })
         })
     }
 
@@ -140,6 +152,15 @@ impl Sightings {
         self.copies.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
     }
 
+    /// Whether a copy answers, but cannot be relied on to do its work: its disk is stuck or failing, or it keeps dying.
+    pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.keeps_dying(now, segment, place) || self.last_report(segment, place).is_some_and(has_failing_disk)
+    }
+
+    pub fn keeps_dying(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.copies.get(&(segment, place)).is_some_and(|sighting| sighting.restarts.keeps_dying(now))
+    }
+
     /// The hosts on which some copy is answering, and has a disk that works. A host with no copy need only answer.
     pub fn fit_hosts(&self, now: Duration) -> BTreeSet<HostId> {
         let working = self.answers(now).filter(|(_, report)| has_working_disk(report));
@@ -149,10 +170,22 @@ impl Sightings {
         working.map(|(copy, _)| copy.place.host).chain(empty.map(|(host, _)| *host)).collect()
     }
 
-    /// The hosts on which some copy's last flush was slow.
-    pub fn slow_hosts(&self) -> BTreeSet<HostId> {
+    /// The hosts on which some copy's last flush was slow, or some copy keeps dying.
+    pub fn doubtful_hosts(&self, now: Duration) -> BTreeSet<HostId> {
         let is_slow = |sighting: &Sighting| sighting.report.as_ref().is_some_and(|it| !it.slow_streak.is_zero());
-        self.copies.iter().filter(|(_, sighting)| is_slow(sighting)).map(|((_, place), _)| place.host).collect()
+        self.copies
+            .iter()
+            .filter(|(_, it)| is_slow(it) || it.restarts.keeps_dying(now))
+            .map(|((_, place), _)| place.host)
+            .collect()
+    }
+
+    /// The links that drop large packets, between hosts that are both answering. The lower host comes first.
+    pub fn blocked_links(&self, now: Duration) -> BTreeSet<[HostId; 2]> {
+        let is_answering = |host: HostId| self.answers(now).any(|(copy, _)| copy.place.host == host);
+        let reported = self.answers(now).flat_map(|(copy, it)| it.blocked.iter().map(move |to| (copy.place.host, *to)));
+        let links = reported.filter(|(from, to)| from != to && is_answering(*to));
+        links.map(|(from, to)| [from.min(to), from.max(to)]).collect()
     }
 
     /// Which host cannot reach which, on the word of copies that the leader has been hearing without a break.
@@ -174,5 +207,16 @@ pub(super) fn has_quick_disk(report: &Report) -> bool {
 }
 
 pub(super) fn has_working_disk(report: &Report) -> bool {
-    report.disk_stall < Duration::from_secs(1)
+    report.disk_stall < Duration::from_secs(1) && report.disk_trouble < Some(Duration::from_secs(2))
+}
+
+pub(super) fn has_failing_disk(report: &Report) -> bool {
+    report.disk_trouble >= Some(FAILING_DISK)
+}
+
+/// Whether a disk that has been in trouble for this long is clearly worse than the one in the report. A stall that both
+/// share must not pass for that, though one of them met it sooner.
+pub(super) fn has_failed_beside(trouble: Duration, other: &Report) -> bool {
+    let is_shown_to_work = other.slowest_flush.is_some_and(|slowest| slowest < TOLERABLE_FLUSH);
+    has_working_disk(other) && trouble >= if is_shown_to_work { FAILED_DISK } else { LONG_FAILED_DISK }
 }

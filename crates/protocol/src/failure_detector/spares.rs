@@ -22,7 +22,7 @@ pub(super) struct Spares {
     /// The hosts that can take a copy, each with the number that it has.
     loads: BTreeMap<HostId, u16>,
     /// These are chosen last.
-    slow: BTreeSet<HostId>,
+    doubtful: BTreeSet<HostId>,
 }
 
 impl Spares {
@@ -39,7 +39,7 @@ impl Spares {
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }
-        Spares { loads, slow: sightings.slow_hosts() }
+        Spares { loads, doubtful: sightings.doubtful_hosts(now) }
     }
 
     /// The least loaded host that has room, no copy of this segment, and a way to its primary.
@@ -56,7 +56,7 @@ impl Spares {
         };
         let candidates = self.loads.iter_mut().filter(|(host, load)| has_room(**host, **load));
         let (host, load) =
-            candidates.min_by_key(|(host, load)| (is_draining(**host), self.slow.contains(host), **load))?;
+            candidates.min_by_key(|(host, load)| (is_draining(**host), self.doubtful.contains(host), **load))?;
         *load += 1;
         Some(*host)
     }

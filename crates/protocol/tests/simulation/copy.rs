@@ -279,6 +279,8 @@ impl Process {
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,
+            disk_trouble: context.failing_disks.get(&here).map(|since| context.now - *since),
+            blocked: context.blocked_links.iter().filter(|(from, _)| *from == here).map(|(_, to)| *to).collect(),
         })
     }
 

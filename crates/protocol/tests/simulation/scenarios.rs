@@ -290,6 +290,83 @@ fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
 }
 
 #[test]
+fn a_host_whose_reads_are_stuck_gives_up_its_roles_and_the_leadership_until_they_work() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3 + seed as u16 % 4, 1 + seed as u16 / 10);
+        let host = HostId(seed as u16 % 3);
+        world.failing_disks.insert(host, world.now);
+        within(&mut world, 16, |world| world.leader().host != host && has_members(world, |_, at| at.host != host));
+        commits_again(&mut world, 5);
+        wait(&mut world, 10);
+        let settled = (world.leader().term, world.state.epoch());
+        wait(&mut world, 60);
+        assert_eq!((world.leader().term, world.state.epoch()), settled);
+        world.failing_disks.clear();
+        within(&mut world, 30, World::is_balanced);
+    }
+}
+
+#[test]
+fn nothing_moves_when_every_disk_is_stuck_though_one_was_first() {
+    for seed in SEEDS {
+        let (mut world, [primary, _]) = busy_cluster(seed, 4, 2);
+        let before = (world.leader().term, world.state.epoch());
+        world.failing_disks.insert(primary.host, world.now);
+        wait(&mut world, 5);
+        for host in (0..4).map(HostId) {
+            world.failing_disks.entry(host).or_insert(world.now);
+        }
+        wait(&mut world, 60);
+        assert_eq!((world.leader().term, world.state.epoch()), before);
+    }
+}
+
+#[test]
+fn a_primary_whose_disk_fails_keeps_its_role_while_it_is_the_only_whole_copy() {
+    for seed in SEEDS {
+        let (mut world, [primary, mirror]) = busy_cluster(seed, 2, 1 + SEGMENT.0);
+        world.cut_power(mirror.host);
+        world.failing_disks.insert(primary.host, world.now);
+        let has_lost_it = |world: &World| world.state.membership(SEGMENT).primary.is_none_or(|it| it.place != primary);
+        assert_eq!(world.run_until(seconds(60), has_lost_it).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_link_that_drops_large_packets_takes_the_primaries_off_one_end_on_the_word_of_either() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 6, 1);
+        let ends = [HostId(3), HostId(5)];
+        world.blocked_links.insert(if seed % 2 == 0 { (ends[0], ends[1]) } else { (ends[1], ends[0]) });
+        let has_primary = |world: &World, host| {
+            let mut primaries = world.state.layout().segment_ids().flat_map(|it| world.state.membership(it).primary);
+            primaries.any(|primary| primary.place.host == host)
+        };
+        within(&mut world, 5, |world| !ends.iter().all(|host| has_primary(world, *host)));
+        world.blocked_links.clear();
+        within(&mut world, 30, World::is_balanced);
+    }
+}
+
+#[test]
+fn a_host_that_keeps_crashing_gets_no_role_back_until_it_stays_up() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4, 2);
+        let host = HostId(3);
+        let crash_and_wait = |world: &mut World| {
+            world.folders.iter_mut().filter(|((_, at), _)| at.host == host).for_each(|(_, it)| it.process = None);
+            wait(world, 4 + seed);
+        };
+        (0..4).for_each(|_| crash_and_wait(&mut world));
+        assert!(has_members(&world, |_, place| place.host != host));
+        let epoch = world.state.epoch();
+        (0..10).for_each(|_| crash_and_wait(&mut world));
+        assert_eq!(world.state.epoch(), epoch, "seed {seed}");
+        within(&mut world, 40, World::is_balanced);
+    }
+}
+
+#[test]
 fn a_dead_hosts_copies_are_rebuilt_on_many_hosts() {
     let (mut world, _) = busy_cluster(0, 12, 4);
     world.cut_power(HostId(5));

@@ -47,6 +47,8 @@ pub struct Context<'a> {
     pub random: &'a mut StdRng,
     pub checker: &'a mut Checker,
     pub slow_disks: &'a BTreeSet<HostId>,
+    pub failing_disks: &'a BTreeMap<HostId, Duration>,
+    pub blocked_links: &'a BTreeSet<(HostId, HostId)>,
     pub busy_networks: &'a BTreeSet<HostId>,
     network: &'a mut Network,
 }
@@ -81,6 +83,8 @@ macro_rules! context {
             random: &mut $world.random,
             checker: &mut $world.checker,
             slow_disks: &$world.slow_disks,
+            failing_disks: &$world.failing_disks,
+            blocked_links: &$world.blocked_links,
             busy_networks: &$world.busy_networks,
             network: &mut $world.network,
         }
@@ -109,6 +113,10 @@ pub struct World {
     pub folders: BTreeMap<(SegmentId, Place), Folder>,
     pub dead_hosts: BTreeSet<HostId>,
     pub slow_disks: BTreeSet<HostId>,
+    /// The hosts whose reads or spills are stuck or failing, and since when. Their logs still work.
+    pub failing_disks: BTreeMap<HostId, Duration>,
+    /// The links whose first end reports that they drop large packets.
+    pub blocked_links: BTreeSet<(HostId, HostId)>,
     pub busy_networks: BTreeSet<HostId>,
     pub paused_hosts: BTreeSet<HostId>,
     /// Whether some disk may hold commits that the log does not know. Otherwise an alarm is a violation.
@@ -143,6 +151,8 @@ impl World {
             dead_hosts: BTreeSet::new(),
             paused_hosts: BTreeSet::new(),
             slow_disks: BTreeSet::new(),
+            failing_disks: BTreeMap::new(),
+            blocked_links: BTreeSet::new(),
             busy_networks: BTreeSet::new(),
             log_is_rewound: false,
             runs_scripts: false,

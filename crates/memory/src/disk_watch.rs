@@ -1,0 +1,213 @@
+//! Whether the work that this process asks of its disk gets done.
+//!
+//! Every read, write and flush is made through [`watched`], which gives it an age, and [`keep_watching`] looks at the ages.
+//! A call ages only while its thread is found blocked in the kernel, and by looks and not by the clock. So neither a process
+//! that is starved nor one that was paused takes its disk for stuck.
+//!
+//! A process has one disk, so there is one watch. It only reports: trouble that every host shares is no reason to move anything.
+
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Calls beyond this many at once go unwatched. If the disk is stuck, older ones show it.
+const SLOTS: usize = 256;
+const SLOW_CALL: Duration = Duration::from_secs(1);
+/// Slow calls count as one run until there has been none for this long.
+const SLOW_RUN_GAP: Duration = Duration::from_secs(5);
+/// Likewise failures.
+const FAILING_RUN_GAP: Duration = Duration::from_secs(10);
+
+/// Each is zero, or an encoded [`Call`] that is under way. Nothing here allocates, so the memory guard never refuses it.
+static UNDER_WAY: [AtomicU64; SLOTS] = [const { AtomicU64::new(0) }; SLOTS];
+static SERIALS: AtomicU64 = AtomicU64::new(0);
+static FINDINGS: Mutex<Findings> = Mutex::new(Findings::NONE);
+
+thread_local! {
+    static THREAD_ID: u32 = nix::unistd::gettid().as_raw() as u32;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskWork {
+    /// A failed read is damage to one file, which is repaired from the other copy. It says little of the disk.
+    Read,
+    Write,
+    /// A busy disk's flushes are slow, so these count only when one of them is stuck.
+    Flush,
+}
+
+/// A thread id, a serial number, and whether it is a flush.
+#[derive(Clone, Copy, PartialEq, Eq, Default)]
+struct Call(u64);
+
+impl Call {
+    fn new(thread: u32, serial: u64, work: DiskWork) -> Call {
+        Call(u64::from(thread) << 32 | u64::from((serial as u32) << 1) | u64::from(work == DiskWork::Flush))
+    }
+
+    fn thread(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    fn is_flush(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+struct Slot(&'static AtomicU64);
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.0.store(0, Relaxed);
+    }
+}
+
+/// Makes a system call on the disk. `call` should wait for nothing else.
+pub fn watched<T>(work: DiskWork, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let thread = THREAD_ID.with(|id| *id);
+    let this = Call::new(thread, SERIALS.fetch_add(1, Relaxed), work);
+    let mut slots = (0..SLOTS).map(|step| &UNDER_WAY[(thread as usize + step) % SLOTS]);
+    let _slot = slots.find(|slot| slot.compare_exchange(0, this.0, Relaxed, Relaxed).is_ok()).map(Slot);
+    let outcome = call();
+    // A lack of space may be the statement's own fault, which its rollback cures. A trial tells which it was.
+    let is_disks_fault = |error: &io::Error| !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::NotFound);
+    if work != DiskWork::Read && outcome.as_ref().is_err_and(is_disks_fault) {
+        note_failure();
+    }
+    outcome
+}
+
+pub(crate) fn note_failure() {
+    FINDINGS.lock().note_failure(Instant::now());
+}
+
+/// For how long the disk has been stuck, has been slow to read or write, or has kept failing. Zero if it is well.
+pub fn disk_trouble() -> Duration {
+    FINDINGS.lock().trouble(Instant::now())
+}
+
+/// The age of the oldest call that is under way.
+pub fn disk_stuck_for() -> Duration {
+    FINDINGS.lock().oldest
+}
+
+/// Whether there has lately been a slow call or a failure, so that trials should be frequent.
+pub fn is_disk_in_doubt() -> bool {
+    let findings = FINDINGS.lock();
+    findings.slow_run.is_some() || findings.failing_for(Instant::now()).is_some()
+}
+
+/// Never returns. It touches no disk, so the caller can run it beside its heartbeats.
+pub async fn keep_watching<F: Future>(sleep: impl Fn(Duration) -> F) -> std::convert::Infallible {
+    let mut ages = Ages::default();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let calls = UNDER_WAY.iter().map(|slot| Call(slot.load(Relaxed))).filter(|call| *call != Call::default());
+        ages.look(calls, is_blocked);
+        FINDINGS.lock().note_ages(&ages);
+    }
+}
+
+/// A thread that is running, or waiting for a processor, is not held up by the disk.
+fn is_blocked(thread: u32) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").is_none_or(|(_, fields)| !fields.starts_with('R'))
+}
+
+/// The calls that were under way at the last look.
+#[derive(Default)]
+struct Ages(Vec<(Call, Duration)>);
+
+impl Ages {
+    fn look(&mut self, calls: impl Iterator<Item = Call>, is_blocked: impl Fn(u32) -> bool) {
+        let age_of = |call: Call| match self.0.iter().find(|(known, _)| *known == call) {
+            Some((_, age)) if is_blocked(call.thread()) => *age + LOOK_EVERY,
+            Some((_, age)) => *age,
+            None => Duration::ZERO,
+        };
+        self.0 = calls.map(|call| (call, age_of(call))).collect();
+    }
+}
+
+struct Findings {
+    oldest: Duration,
+    /// How long some read or write has been slow, in all, and how long ago that last was.
+    slow_run: Option<(Duration, Duration)>,
+    /// The first and the last failure of a run.
+    failures: Option<(Instant, Instant)>,
+}
+
+impl Findings {
+    const NONE: Findings = Findings { oldest: Duration::ZERO, slow_run: None, failures: None };
+
+    fn note_ages(&mut self, ages: &Ages) {
+        self.oldest = ages.0.iter().map(|(_, age)| *age).max().unwrap_or_default();
+        self.slow_run = if ages.0.iter().any(|(call, age)| !call.is_flush() && *age >= SLOW_CALL) {
+            Some((self.slow_run.unwrap_or_default().0 + LOOK_EVERY, Duration::ZERO))
+        } else {
+            self.slow_run.map(|(sum, ago)| (sum, ago + LOOK_EVERY)).filter(|(_, ago)| *ago < SLOW_RUN_GAP)
+        };
+    }
+
+    fn note_failure(&mut self, now: Instant) {
+        self.failures = Some((self.failures.filter(|_| self.failing_for(now).is_some()).map_or(now, |it| it.0), now));
+    }
+
+    /// It ends at the last failure, so a single one never grows into trouble.
+    fn failing_for(&self, now: Instant) -> Option<Duration> {
+        self.failures.filter(|(_, last)| now < *last + FAILING_RUN_GAP).map(|(first, last)| last - first)
+    }
+
+    fn trouble(&self, now: Instant) -> Duration {
+        self.oldest.max(self.slow_run.unwrap_or_default().0).max(self.failing_for(now).unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The trouble, in seconds, after a minute of calls that each last for so many looks.
+    fn trouble_after(work: DiskWork, looks_a_call: u64, is_blocked: bool) -> u64 {
+        let mut ages = Ages::default();
+        let mut findings = Findings::NONE;
+        for look in 0..=120 {
+            ages.look([Call::new(7, look / looks_a_call, work)].into_iter(), |_| is_blocked);
+            findings.note_ages(&ages);
+        }
+        findings.trouble(Instant::now()).as_secs()
+    }
+
+    #[test]
+    fn a_call_ages_only_while_its_thread_is_blocked() {
+        assert_eq!(trouble_after(DiskWork::Read, 1000, true), 60);
+        assert_eq!(trouble_after(DiskWork::Flush, 1000, true), 60);
+        assert_eq!(trouble_after(DiskWork::Read, 1000, false), 0);
+    }
+
+    #[test]
+    fn slow_reads_add_up_and_neither_quick_reads_nor_slow_flushes_do() {
+        assert_eq!(trouble_after(DiskWork::Read, 6, true), 40);
+        assert_eq!(trouble_after(DiskWork::Read, 2, true), 0);
+        assert_eq!(trouble_after(DiskWork::Flush, 6, true), 0);
+    }
+
+    #[test]
+    fn failures_are_trouble_only_while_they_keep_coming() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut findings = Findings::NONE;
+        findings.note_failure(at(0));
+        assert_eq!(findings.trouble(at(9)), Duration::ZERO);
+        [20, 26, 32].into_iter().for_each(|second| findings.note_failure(at(second)));
+        assert_eq!([33, 42].map(|second| findings.trouble(at(second)).as_secs()), [12, 0]);
+    }
+
+    #[test]
+    fn a_running_thread_is_not_blocked() {
+        assert!(!is_blocked(THREAD_ID.with(|id| *id)));
+    }
+}

@@ -1,0 +1,68 @@
+//! Tells a process that keeps dying from one that has died once or twice.
+//!
+//! Each return of such a process would draw work that its next death undoes, so that nothing long could end. So it must first
+//! stay up for longer than it last did. A process that is trusted again and then dies has lived longer, and so waits longer.
+
+use std::time::Duration;
+
+use crate::Incarnation;
+
+/// A life counts as short unless it goes on for this long after the process is trusted.
+const SHORT_LIFE: Duration = Duration::from_secs(30);
+/// So many short lives in a row, after a first death, mark a process as one that keeps dying.
+const SHORT_LIVES: u32 = 2;
+const SHORTEST_WAIT: Duration = Duration::from_secs(10);
+/// A host that has been mended has its roles back within a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(45);
+
+#[derive(Debug, Default)]
+pub struct Restarts {
+    incarnation: Option<Incarnation>,
+    last_restart: Option<Duration>,
+    short_lives: u32,
+    wait: Duration,
+}
+
+impl Restarts {
+    pub fn heard(&mut self, now: Duration, incarnation: Incarnation) {
+        if self.incarnation.replace(incarnation).is_none_or(|last| last == incarnation) {
+            return;
+        }
+        let life = self.last_restart.replace(now).map(|last| now.saturating_sub(last));
+        let short_life = life.filter(|life| *life < self.wait + SHORT_LIFE);
+        self.short_lives = short_life.map_or(0, |_| self.short_lives + 1);
+        self.wait = match short_life {
+            Some(life) if self.short_lives >= SHORT_LIVES => {
+                (life + life / 2).max(self.wait).clamp(SHORTEST_WAIT, LONGEST_WAIT)
+            }
+            _ => Duration::ZERO,
+        };
+    }
+
+    pub fn keeps_dying(&self, now: Duration) -> bool {
+        self.last_restart.is_some_and(|last| now < last + self.wait)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The wait, in seconds, after a process has been found new at each of these times.
+    fn wait_after(restarts_at: &[u64]) -> u64 {
+        let mut restarts = Restarts::default();
+        restarts.heard(Duration::ZERO, Incarnation(0));
+        restarts_at.iter().for_each(|at| restarts.heard(Duration::from_secs(*at), Incarnation(*at)));
+        let last = restarts_at[restarts_at.len() - 1];
+        (0..).find(|wait| !restarts.keeps_dying(Duration::from_secs(last + wait))).unwrap()
+    }
+
+    #[test]
+    fn the_wait_begins_at_the_third_death_grows_and_is_forgotten_after_a_long_life() {
+        assert_eq!(wait_after(&[4, 8]), 0);
+        assert_eq!(wait_after(&[4, 8, 12]), 10);
+        assert_eq!(wait_after(&[4, 8, 12, 26]), 21);
+        assert_eq!(wait_after(&[4, 8, 12, 26, 50]), 36);
+        assert_eq!(wait_after(&[4, 8, 12, 26, 50, 200]), 0);
+    }
+}
