@@ -1,7 +1,11 @@
-# `status` calls a lagging standby healthy (open)
+# `status` called a lagging standby healthy
 
-**Shows.** Found by reading: a standby that is far behind the leader's log counts towards `healthy`.
+**Showed.** `healthy` was true beside a standby that could not flush its log.
 
-**Cause.** `healthy` (crates/cli/src/status/mod.rs) asks only that each process is up.
+**Cause.** It asked only that each process answered.
 
-**Test.** None. It needs a standby that answers but does not catch up, which no test has staged. No fix has been tried.
+**Fix.** The leader asks each coordinator what it has applied. One that lacks a commit of 5 s ago is `failing`.
+
+**Test.** The reproduction.
+
+**Cost.** None.

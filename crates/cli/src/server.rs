@@ -137,6 +137,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         }
     });
     if !memory::disk_stuck_for().is_zero() {
+        hang_up_on_everyone();
         nix::unistd::alarm::set(SECONDS_TO_EXIT);
     }
     [control, sessions, visitors].into_iter().for_each(abandon);
@@ -151,6 +152,15 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
             return error;
         }
+    }
+}
+
+/// A process's sockets stay open until its last thread has gone, and one that waits for a stuck disk cannot even be killed.
+fn hang_up_on_everyone() {
+    let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    for descriptor in descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+        // SAFETY: this touches no memory and closes nothing, and it fails harmlessly on whatever is not a socket.
+        unsafe { nix::libc::shutdown(descriptor, nix::libc::SHUT_RDWR) };
     }
 }
 

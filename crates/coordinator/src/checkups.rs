@@ -1,35 +1,37 @@
-//! The leader asks each coordinator how its work is going, as heartbeats ask the copies.
+//! Each coordinator asks all three how their work is going, as heartbeats ask the copies. Only the leader acts on the answers.
+//! The standbys ask too, because a leader that dies may win the next election, and cannot count its own deaths.
 //!
 //! A coordinator is *unfit* while its disk is stuck or failing and the other hosts' are not, while it keeps dying, or while
 //! large packets cannot pass between it and some primary. It still votes, but it gives up the leadership and its clients.
 //! A thread that waits for a disk cannot even end its session, so one whose disk stays stuck exits.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use interconnect::Network;
 use model::call::{Call, Lane};
 use model::{CommitNumber, CoordinatorId};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Restarts};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::{Coordinator, Leader};
+use crate::raft::Peers;
+use crate::{Coordinator, Leader, Leadership};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A coordinator that has restarted should be known for that before its first client comes.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(25);
+const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(20);
+const HEARSAY_LASTS: Duration = Duration::from_millis(2500);
 /// A standby lags if it lacks a commit that the leader had so many checks ago.
 const CHECKS_BEHIND: u32 = 5;
 
 pub(crate) struct CheckUp {
-    /// The leader's present verdict on the coordinator that is asked.
+    /// Whether the caller leads, and finds the coordinator that it asks unfit.
     pub(crate) is_unfit: bool,
+    /// Whether the caller has seen that one keep dying.
+    pub(crate) keeps_dying: bool,
 }
 
 impl Call for CheckUp {
@@ -44,39 +46,81 @@ pub(crate) struct Vitals {
     pub(crate) disk_trouble: Duration,
     /// The last commit that it has applied, once it has joined the others.
     pub(crate) applied: Option<CommitNumber>,
+    /// Whether another coordinator has lately told it so.
+    pub(crate) keeps_dying: bool,
 }
 
-pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
-    let coordinator = coordinator.clone();
+/// Answers the others, and asks them, from now on.
+pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
     let incarnation = Incarnation(rand::random());
-    network.handle(move |CheckUp { is_unfit }| {
+    let told_at = Mutex::new(None);
+    peers.network.handle(move |CheckUp { is_unfit, keeps_dying }| {
         if is_unfit && memory::disk_stuck_for() >= STUCK_DISK_THAT_ENDS_A_PROCESS {
-            coordinator.give_up("its disk is stuck");
+            asked.give_up("its disk is stuck");
         }
-        let applied = coordinator.last_applied_commit();
-        std::future::ready(Ok(Vitals { incarnation, disk_trouble: memory::disk_trouble(), applied }))
+        let mut told_at = told_at.lock();
+        *told_at = keeps_dying.then(Instant::now).or(*told_at).filter(|at| at.elapsed() < HEARSAY_LASTS);
+        let applied = asked.last_applied_commit();
+        let keeps_dying = told_at.is_some();
+        std::future::ready(Ok(Vitals { incarnation, disk_trouble: memory::disk_trouble(), applied, keeps_dying }))
     });
+    for other in peers.config.coordinator_ids() {
+        tokio::spawn(keep_checking_on(other, peers.clone(), coordinator.clone()));
+    }
 }
 
-#[derive(Default)]
-pub(crate) struct Checkups(Mutex<BTreeMap<CoordinatorId, Record>>);
+/// Until the cluster version allows the call it is refused, and nothing is known.
+async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: Arc<Coordinator>) {
+    let checkups = &coordinator.checkups;
+    loop {
+        let is_unfit = matches!(coordinator.leadership(), Leadership::Here(leader) if leader.is_unfit(other));
+        let keeps_dying = checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
+        let vitals = peers.call(other, &CheckUp { is_unfit, keeps_dying }, CALL_TIMEOUT).await.ok();
+        let applied_here = coordinator.last_applied_commit().unwrap_or_default();
+        checkups.with_record(other, |record, now| record.note(now, vitals, applied_here));
+        sleep(if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL }).await;
+    }
+}
+
+/// Outlasts the terms.
+pub(crate) struct Checkups {
+    started: Instant,
+    records: Mutex<BTreeMap<CoordinatorId, Record>>,
+}
+
+impl Checkups {
+    pub fn new() -> Checkups {
+        Checkups { started: Instant::now(), records: Mutex::default() }
+    }
+
+    fn with_record<T>(&self, coordinator: CoordinatorId, work: impl FnOnce(&mut Record, Duration) -> T) -> T {
+        work(self.records.lock().entry(coordinator).or_default(), self.started.elapsed())
+    }
+}
 
 #[derive(Default)]
 struct Record {
     restarts: Restarts,
+    is_said_to_keep_dying: bool,
     disk_trouble: Duration,
-    /// A commit that the leader has had for `checks_behind` checks.
+    /// A commit that this coordinator has had for `checks_behind` checks.
     due: CommitNumber,
     checks_behind: u32,
 }
 
 impl Record {
-    fn note_progress(&mut self, applied: Option<CommitNumber>, leaders: CommitNumber) {
-        if applied.is_some_and(|applied| applied < self.due) {
+    fn note(&mut self, now: Duration, vitals: Option<Vitals>, applied_here: CommitNumber) {
+        if vitals.and_then(|vitals| vitals.applied).is_some_and(|applied| applied < self.due) {
             self.checks_behind += 1;
         } else {
-            self.due = leaders;
+            self.due = applied_here;
             self.checks_behind = 0;
+        }
+        if let Some(vitals) = vitals {
+            self.restarts.heard(now, vitals.incarnation);
+            self.is_said_to_keep_dying = vitals.keeps_dying;
+            self.disk_trouble = vitals.disk_trouble;
         }
     }
 }
@@ -84,42 +128,17 @@ impl Record {
 impl Leader {
     /// Whether a coordinator should neither lead nor take clients.
     pub fn is_unfit(&self, coordinator: CoordinatorId) -> bool {
-        let host = self.layout().coordinator_host(coordinator);
-        let now = self.heartbeats.now();
-        let of_record = |record: &Record| (record.restarts.keeps_dying(now), record.disk_trouble);
-        let (keeps_dying, disk_trouble) = self.checkups.0.lock().get(&coordinator).map(of_record).unwrap_or_default();
-        keeps_dying || self.heartbeats.is_unfit_for_sessions(host, disk_trouble)
+        let (keeps_dying, disk_trouble) = self.checkups.with_record(coordinator, |record, now| {
+            (record.is_said_to_keep_dying || record.restarts.keeps_dying(now), record.disk_trouble)
+        });
+        keeps_dying || self.heartbeats.is_unfit_for_sessions(self.layout().coordinator_host(coordinator), disk_trouble)
     }
 
     /// Whether `status` should say that a coordinator is not doing its work, whether or not another could do better.
     pub(crate) fn is_failing(&self, coordinator: CoordinatorId) -> bool {
-        let is_amiss =
-            |record: &Record| record.checks_behind >= CHECKS_BEHIND || record.disk_trouble >= protocol::FAILING_DISK;
-        let is_amiss = self.checkups.0.lock().get(&coordinator).is_some_and(is_amiss);
+        let is_amiss = self.checkups.with_record(coordinator, |record, _| {
+            record.checks_behind >= CHECKS_BEHIND || record.disk_trouble >= protocol::FAILING_DISK
+        });
         is_amiss || self.is_unfit(coordinator)
-    }
-
-    pub(crate) async fn check_on_coordinators(&self) -> Infallible {
-        join_all(self.log.peers.config.coordinator_ids().map(|id| self.keep_checking_on(id))).await;
-        std::future::pending().await
-    }
-
-    /// Until the cluster version allows the call it is refused, and nothing is known.
-    async fn keep_checking_on(&self, coordinator: CoordinatorId) {
-        loop {
-            let call = CheckUp { is_unfit: self.is_unfit(coordinator) };
-            let vitals = self.log.peers.call(coordinator, &call, CALL_TIMEOUT).await.ok();
-            let leaders = self.applied().state.commit();
-            {
-                let mut records = self.checkups.0.lock();
-                let record = records.entry(coordinator).or_default();
-                record.note_progress(vitals.and_then(|vitals| vitals.applied), leaders);
-                if let Some(vitals) = vitals {
-                    record.restarts.heard(self.heartbeats.now(), vitals.incarnation);
-                    record.disk_trouble = vitals.disk_trouble;
-                }
-            }
-            sleep(if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL }).await;
-        }
     }
 }

@@ -47,7 +47,7 @@ pub struct Leader {
     pub(crate) log: ReplicatedLog,
     pub(crate) runtime: Handle,
     pub(crate) heartbeats: HeartbeatDriver,
-    pub(crate) checkups: Checkups,
+    pub(crate) checkups: Arc<Checkups>,
     pub(crate) vouching: Vouching,
     pub(crate) pins: Pins,
     pub(crate) standby_pins: StandbyPins,
@@ -82,6 +82,7 @@ impl Leader {
         term: Term,
         handovers: &Handovers,
         clients: Arc<Clients>,
+        checkups: Arc<Checkups>,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
@@ -107,7 +108,7 @@ impl Leader {
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),
-            checkups: Checkups::default(),
+            checkups,
             vouching,
             pins,
             routes_in_use: RoutesInUse::default(),
@@ -143,7 +144,6 @@ impl Leader {
             () = self.direct_copies() => {}
             () = self.act_on_reports() => {}
             never = self.call_empty_hosts() => match never {},
-            never = self.check_on_coordinators() => match never {},
             never = self.balance_reads() => match never {},
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},

@@ -15,6 +15,7 @@ use model::directory::Directory;
 use model::{CommitNumber, CoordinatorId, SqlError, SqlState, Term};
 use tokio::sync::{SetOnce, watch};
 
+use crate::checkups::Checkups;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
@@ -29,6 +30,7 @@ pub struct Coordinator {
     leadership: watch::Sender<Leadership>,
     handovers: Handovers,
     pub(crate) clients: Arc<Clients>,
+    pub(crate) checkups: Arc<Checkups>,
     /// Set once this coordinator has joined the others.
     log: SetOnce<LocalLog>,
     failure: SetOnce<String>,
@@ -60,9 +62,11 @@ impl Coordinator {
         let handovers = Handovers::new();
         let failure = SetOnce::new();
         let clients = Arc::default();
+        let checkups = Arc::new(Checkups::new());
         let log = SetOnce::new();
-        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, log, failure });
-        checkups::serve(&peers.network, &coordinator);
+        let coordinator =
+            Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, checkups, log, failure });
+        checkups::serve(&peers, &coordinator);
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
         layout::serve(&peers.network, &coordinator);
@@ -219,7 +223,7 @@ impl Coordinator {
             });
         };
         let log = self.local_log().await.clone();
-        Leader::serve_term(log, term, &self.handovers, self.clients.clone(), announce).await;
+        Leader::serve_term(log, term, &self.handovers, self.clients.clone(), self.checkups.clone(), announce).await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

@@ -117,6 +117,29 @@ async fn a_sender_whose_plan_is_late_is_not_taken_for_one_that_has_gone() {
     assert_eq!(batch.unwrap().rows(), 10);
 }
 
+#[tokio::test]
+async fn a_peer_that_is_paused_does_not_put_off_finding_that_another_has_gone() {
+    let sites = [0, 1, 2].map(|segment| Site::Segment(SegmentId(segment)));
+    let (network, here) = peer(1).await;
+    // This port accepts connections, and then says nothing.
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = [here, paused.local_addr().unwrap().to_string(), "127.0.0.1:1".to_owned()];
+    let routes: Vec<_> = sites.into_iter().zip(addresses).collect();
+    let receiver_from = |sender: usize| {
+        let id = QueryId { term: Term(1), sequence: sender as u64, attempt: 0 };
+        let account = Account::standalone(1 << 30);
+        let streams = network.streams(id, sites[0], routes.clone(), 1 << 20, allowance(1 << 20, 3), account);
+        (streams.receiver(MOTION, &sites[sender..=sender]), streams)
+    };
+    let [(of_paused, _first), (of_gone, _second)] = [1, 2].map(receiver_from);
+    tokio::select! {
+        biased;
+        _ = of_paused.next() => panic!("five questions to the paused peer came first"),
+        outcome = of_gone.next() => assert_eq!(outcome.unwrap_err().state, SqlState::SERIALIZATION_FAILURE),
+        () = tokio::time::sleep(std::time::Duration::from_secs(60)) => panic!("each round waited for the paused peer"),
+    }
+}
+
 struct Halve(u32);
 
 model::declare_format!(call Halve(0 => number: u32));

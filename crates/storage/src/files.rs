@@ -326,22 +326,6 @@ struct Reader {
     record: Arc<FileRecord>,
 }
 
-impl Reader {
-    fn fetch(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let id = self.record.id;
-        let bytes = memory::charge_to_process(|| {
-            self.files.note(id, Condition::Damaged);
-            (self.files.other_copy)(id, offset, length)
-        })?;
-        if bytes.len() == length { Ok(bytes) } else { Err(self.damaged()) }
-    }
-
-    fn damaged(&self) -> SqlError {
-        SqlError::corrupted(format!("file {} is damaged, and no other copy could supply it", self.record.id))
-            .hint("`ledgerline status` shows which processes are down.")
-    }
-}
-
 impl FileBytes for Reader {
     fn cache_key(&self) -> u64 {
         self.record.id.tenure.0 << 32 | u64::from(self.record.id.number)
@@ -354,10 +338,7 @@ impl FileBytes for Reader {
         if let Some(bytes) = &self.record.inline {
             buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
         } else if memory::charge_to_process(|| self.files.read_at(self.record.id, offset, buffer)).is_err() {
-            // With a disk that cannot be read here and no other copy up, both copies are down, and nothing is known to be lost.
-            let explain =
-                |error: SqlError| if error.state == SqlState::CANNOT_CONNECT_NOW { error } else { self.damaged() };
-            buffer.copy_from_slice(&self.fetch(offset, buffer.len()).map_err(explain)?);
+            buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
         }
         Ok(())
     }
@@ -372,7 +353,20 @@ impl FileBytes for Reader {
     }
 
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
-        self.fetch(offset, length).map_err(|_| self.damaged())
+        let id = self.record.id;
+        let fetched = memory::charge_to_process(|| {
+            self.files.note(id, Condition::Damaged);
+            (self.files.other_copy)(id, offset, length)
+        });
+        let is_unreadable_here =
+            || memory::charge_to_process(|| self.files.read_at(id, offset, &mut vec![0; length]).is_err());
+        match fetched {
+            Ok(bytes) if bytes.len() == length => Ok(bytes),
+            // Both copies are down, and nothing is known to be lost.
+            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW && is_unreadable_here() => Err(error),
+            _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))
+                .hint("`ledgerline status` shows which processes are down.")),
+        }
     }
 }
 

@@ -1,0 +1,11 @@
+# A link that dropped large packets stopped every join
+
+**Showed.** No query that moved rows ended, no role moved, and `status` said healthy.
+
+**Cause.** Probes were small, and a stream that stalled was reported to nobody.
+
+**Fix.** A stalled connection has its link tried with small and large packets, and a link that passes only the former counts as a cut. See [progress](progress.md).
+
+**Test.** The reproduction, `drop_large_packets` in the random faults, and the simulation.
+
+**Cost.** A probe of 10 KiB on each link, every 5 s or less often. `healthy` is now false during any cut.

@@ -1,0 +1,53 @@
+# Progress, not liveness
+
+## The problem
+
+A host that was killed, paused or cut off was replaced in seconds. One that answered heartbeats and did no work kept its roles for ever, and `status` called it healthy:
+a disk that hung on reads, turned read-only or ran out of inodes, a link that dropped large packets, and processes that died every few seconds.
+
+## What is measured
+
+Each process reports how its own work goes. Only the leader decides, and only by contrast with peers.
+
+| Work | Measured by | While there is none |
+| --- | --- | --- |
+| Reads, writes, flushes, spills and paging | `memory/src/disk_watch.rs`: the age of each call, and runs of failures. It is one number in a report. | A trial read of a data file, past the cache, and a trial write, every 4 s |
+| Streams | `interconnect/src/stalls.rs`: an echo that does not come back. `segment/src/blocked.rs` then tries that link with small and large packets. | A probe of 10 KiB now and then |
+| Staying up | `protocol/src/failure_detector/restarts.rs`: the lives between changes of incarnation | |
+
+These feed the remedies that existed. A copy loses its role only to a whole one, a host with two such copies is degraded, and a blocked link is a cut.
+A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its sessions, and refuses new ones. Forwarding would not do, since that goes through the same process and links.
+
+## Choices
+
+- **A call ages only while its thread is blocked**, by the kernel's word, and by looks and not by the clock. A thread that is preempted in the middle of a read is not stuck, and nor is a process that was paused.
+- **The other disk must have been shown to work since the trouble began.** Where one machine plays many hosts, a stall reaches their trials up to 4 s apart. Hence 10 s, where a stuck log gets 5.
+- **A failed read is not trouble.** It is damage to one file, which is read from the other copy and repaired.
+- **Slow flushes do not add up here.** They have their own rule, and a busy disk has many.
+- **A lack of bytes fails no trial**, since a rollback may cure it. Fewer than 64 free inodes do.
+- **One end's word is enough for a blocked link.** The other end may send nothing large. Each failed trial is bracketed by two prompt answers to small packets, and those come before TLS, which has large ones.
+- **The wait of a dying process follows its lifetime**, and is not a `Penalty`. That would double at each death, and keep a mended host out for ten minutes. Two deaths cost nothing.
+
+## What was wrong at first
+
+- **A leader that kept crashing kept leading.** It was back in 0.2 s and won each election, nine times in a row, and each new term had seen no death. Now the standbys count too, and tell it.
+- **A coordinator that exited on a stuck disk kept its clients.** Its sockets stayed open until the stuck thread returned. It now shuts them down first.
+- **`healthy` was true beside a cut**, once the benched host's copies had become mirrors.
+
+## Measured
+
+`bench/robustness/faults --only 'useless_disk|drop_large_packets|keep_crashing'` deals 42 variants, half of them with readers alone. Each lasts at least 30 s. Every client that has all three addresses must be served
+within 60 s, and `healthy` must be false. MEASURED
+
+## Costs
+
+An idle member writes and flushes 4 KiB every 4 s, or as seldom as every 20 s where one machine has many segments. Each call on a disk takes three atomic operations more. The coordinators exchange nine small calls a second.
+All of this needs cluster version 3, since the reports' new fields are dropped below it.
+
+## Still weak
+
+- A process that lives for over 30 s each time is not taken to keep dying, so a longer query can still be run again until it gives up.
+- A new leader has seen no copy die, and needs three more deaths.
+- With one other host, or if most hosts' disks are in trouble, the leader does not hand over.
+- Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it.
+- A frozen coordinator that has a thread stuck in the kernel keeps its sockets when it is killed.
