@@ -13,7 +13,7 @@ Each process reports how its own work goes. Only the leader decides, and only by
 | --- | --- | --- |
 | Reads, writes, flushes, spills and paging | `memory/src/disk_watch.rs`: the age of each call, and runs of failures. It is one number in a report. | A trial read of a data file, past the cache, and a trial write, every 4 s |
 | Streams | `interconnect/src/stalls.rs`: an echo that does not come back. `segment/src/blocked.rs` then tries that link with small and large packets. | A probe of 10 KiB now and then |
-| Staying up | `protocol/src/failure_detector/restarts.rs`: the lives between changes of incarnation | |
+| Staying up | `protocol/src/failure_detector/restarts.rs`: the lives between restarts, or between returns from a silence that cost a role | |
 
 These feed the remedies that existed. A copy loses its role only to a whole one, a host with two such copies is degraded, and a blocked link is a cut.
 A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its sessions, and refuses new ones. Forwarding would not do, since that goes through the same process and links.

@@ -154,11 +154,13 @@ impl Files {
         Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
     }
 
-    /// Writes and flushes a file that is not kept, for the sake of what [`Disk`] notes of it.
-    pub fn try_a_flush(self: &Arc<Self>) -> io::Result<()> {
-        let mut draft = self.draft()?;
-        draft.append(&[0; 4096])?;
-        self.disk.flush(&draft.file)
+    /// Writes and flushes a file without a name, for the sake of what [`Disk`] notes of it.
+    pub fn try_a_flush(&self) -> io::Result<()> {
+        let page = [0; 4096];
+        let mut file = self.disk.write(|| tempfile::tempfile_in(&self.incoming))?;
+        disk::check_room(&self.incoming, page.len() as u64)?;
+        self.disk.write(|| file.write_all(&page))?;
+        self.disk.flush(&file)
     }
 
     /// Reads the start of some data file, past the page cache, for the sake of how long that takes. Damage is left to the scrub.

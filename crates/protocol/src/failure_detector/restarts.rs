@@ -25,9 +25,13 @@ pub struct Restarts {
 
 impl Restarts {
     pub fn heard(&mut self, now: Duration, incarnation: Incarnation) {
-        if self.incarnation.replace(incarnation).is_none_or(|last| last == incarnation) {
-            return;
+        if self.incarnation.replace(incarnation).is_some_and(|last| last != incarnation) {
+            self.came_back(now);
         }
+    }
+
+    /// To be given up for a silence, and then to return, costs as much as a restart.
+    pub fn came_back(&mut self, now: Duration) {
         let life = self.last_restart.replace(now).map(|last| now.saturating_sub(last));
         let short_life = life.filter(|life| *life < self.wait + SHORT_LIFE);
         self.short_lives = short_life.map_or(0, |_| self.short_lives + 1);

@@ -58,6 +58,11 @@ pub(super) struct Roles<'a> {
 impl<'a> Roles<'a> {
     pub fn next_step(&mut self) -> Option<Command> {
         let Membership { primary, mirror, .. } = *self.membership();
+        for (member, limit) in [(primary, PRIMARY_SILENCE), (mirror, MIRROR_SILENCE)] {
+            if let Some(member) = member.filter(|member| self.is_gone(*member, limit)) {
+                self.sightings.note_given_up(self.segment, member);
+            }
+        }
         let Some(primary) = primary.filter(|primary| !self.is_gone(*primary, PRIMARY_SILENCE)) else {
             return self.replace_primary();
         };
@@ -78,8 +83,10 @@ impl<'a> Roles<'a> {
             report.epoch == self.membership().epoch && !self.is_degraded(primary) && self.has_waited_too_long(&report);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| self.has_worse_disk(mirrors, &report));
+        let mirrors_disk_has_failed = mirrors.is_some_and(|mirrors| has_failed_disk(mirrors, &report));
         let is_at_fault = self.is_degraded(primary)
-            || mirrors.is_some_and(|mirrors| self.has_worse_disk(&report, mirrors))
+            || mirrors
+                .is_some_and(|mirrors| self.has_worse_disk(&report, mirrors) || has_failed_disk(&report, mirrors))
             || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
@@ -96,11 +103,18 @@ impl<'a> Roles<'a> {
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
                 self.replace_mirror(primary)
             }
-            Some(mirror) if mirror_has_bad_disk => {
+            // Reads that are stuck on a mirror start again only when it has left.
+            Some(mirror)
+                if mirror_has_bad_disk || (mirrors_disk_has_failed && self.is_in_use(RouteTarget::Mirror(mirror))) =>
+            {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
             }
-            Some(mirror) if self.is_degraded(mirror) => self.replace_mirror(primary),
+            // It may still take commits, which is better than having no mirror.
+            Some(mirror) if self.is_degraded(mirror) || mirrors_disk_has_failed => {
+                let stand_in = self.mirror_candidate(primary, |other| self.is_trusted(other))?;
+                Some(self.reconfigure(Some(primary), Some(stand_in)))
+            }
             Some(mirror) if self.is_draining(primary) || self.is_draining(mirror) => {
                 self.drain(primary, &report, mirror)
             }
@@ -112,7 +126,12 @@ impl<'a> Roles<'a> {
     /// Whether the segment has a primary, and no copy that is or could be a good mirror now, or is about to answer.
     pub fn wants_another_copy(&self) -> bool {
         let Membership { primary: Some(primary), mirror, .. } = *self.membership() else { return false };
-        mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror))
+        let has_failed = |mirror| {
+            self.answer_of(mirror)
+                .zip(self.answer_of(primary))
+                .is_some_and(|(its, primarys)| has_failed_disk(its, primarys))
+        };
+        mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror) || has_failed(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
@@ -222,8 +241,7 @@ impl<'a> Roles<'a> {
     /// runs many hosts, is no reason to move a role.
     fn has_worse_disk(&self, copy: &Report, other: &Report) -> bool {
         let is_too_slow = copy.slow_streak > self.stretch(SLOW_STREAK) && has_quick_disk(other);
-        let has_failed = copy.disk_trouble.is_some_and(|trouble| has_failed_beside(trouble, other));
-        (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow || has_failed) && has_working_disk(other)
+        (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow) && has_working_disk(other)
     }
 
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
@@ -337,4 +355,8 @@ impl<'a> Roles<'a> {
     fn membership(&self) -> &'a Membership {
         self.state.membership(self.segment)
     }
+}
+
+fn has_failed_disk(copy: &Report, other: &Report) -> bool {
+    copy.disk_trouble.is_some_and(|trouble| has_failed_beside(trouble, other))
 }

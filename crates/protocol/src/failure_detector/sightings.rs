@@ -33,6 +33,8 @@ struct Sighting {
     is_refusing: bool,
     distrust: Penalty,
     restarts: Restarts,
+    /// Whether it has lost a role for its silence since then.
+    was_given_up: bool,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,11 @@ impl Sightings {
         let is_same_process = sighting.report.as_ref().is_some_and(|last| last.incarnation == report.incarnation);
         let delay = if is_same_process { now.saturating_sub(sighting.heard_at + HEARTBEAT) } else { Duration::ZERO };
         self.hosts.heard(now, place.host, delay);
+        let was_missed =
+            std::mem::take(&mut sighting.was_given_up) || (!was_steady && sighting.restarts.keeps_dying(now));
+        if is_same_process && was_missed {
+            sighting.restarts.came_back(now);
+        }
         sighting.restarts.heard(now, report.incarnation);
         sighting.heard_at = now;
         sighting.is_refusing = false;
@@ -142,6 +149,12 @@ impl Sightings {
     /// Keeps a copy that answers but does not work out of any role for a while: twice as long each time in a row.
     pub fn distrust(&mut self, now: Duration, segment: SegmentId, place: Place) {
         self.copies.entry((segment, place)).or_default().distrust.impose(now);
+    }
+
+    /// Does nothing if another process has answered in the member's place.
+    pub fn note_given_up(&mut self, segment: SegmentId, member: Member) {
+        let Some(sighting) = self.copies.get_mut(&(segment, member.place)) else { return };
+        sighting.was_given_up |= sighting.report.as_ref().is_some_and(|last| last.incarnation == member.incarnation);
     }
 
     pub fn pardon(&mut self, segment: SegmentId, place: Place) {

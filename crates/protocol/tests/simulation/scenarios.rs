@@ -367,6 +367,40 @@ fn a_host_that_keeps_crashing_gets_no_role_back_until_it_stays_up() {
 }
 
 #[test]
+fn a_host_that_keeps_freezing_gets_no_role_back_until_it_stays_up() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4, 2);
+        let host = HostId(3);
+        let freeze_and_thaw = |world: &mut World| {
+            world.paused_hosts.insert(host);
+            wait(world, 6);
+            world.paused_hosts.clear();
+            wait(world, 8 + seed / 2);
+        };
+        (0..4).for_each(|_| freeze_and_thaw(&mut world));
+        assert!(has_members(&world, |_, place| place.host != host), "seed {seed}");
+        let epoch = world.state.epoch();
+        (0..4).for_each(|_| freeze_and_thaw(&mut world));
+        assert_eq!(world.state.epoch(), epoch, "seed {seed}");
+        within(&mut world, 40, World::is_balanced);
+    }
+}
+
+#[test]
+fn a_mirror_whose_reads_are_stuck_goes_on_taking_commits_while_there_is_no_other() {
+    for seed in SEEDS {
+        let (mut world, [primary, _]) = busy_cluster(seed, 2, 1 + SEGMENT.0);
+        world.failing_disks.insert(primary.host, world.now);
+        wait(&mut world, 40);
+        assert_ne!(world.state.membership(SEGMENT).primary.unwrap().place, primary);
+        let epoch = world.state.epoch();
+        wait(&mut world, 40);
+        assert_eq!(world.state.epoch(), epoch);
+        commits_again(&mut world, 10);
+    }
+}
+
+#[test]
 fn a_dead_hosts_copies_are_rebuilt_on_many_hosts() {
     let (mut world, _) = busy_cluster(0, 12, 4);
     world.cut_power(HostId(5));
