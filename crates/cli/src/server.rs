@@ -2,6 +2,9 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
+use std::mem::ManuallyDrop;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -159,8 +162,10 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
 fn hang_up_on_everyone() {
     let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     for descriptor in descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-        // SAFETY: this touches no memory and closes nothing, and it fails harmlessly on whatever is not a socket.
-        unsafe { nix::libc::shutdown(descriptor, nix::libc::SHUT_RDWR) };
+        // SAFETY: it is never closed here, and both calls fail harmlessly on whatever is not an open socket.
+        let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
+        // The runtime's own sockets have no such address.
+        let _ = socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both));
     }
 }
 
