@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::call::{Call, Lane};
-use model::{CommitNumber, CoordinatorId};
+use model::config::ConfigDigest;
+use model::{CommitNumber, CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Restarts};
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,8 @@ const HEARSAY_LASTS: Duration = Duration::from_millis(2500);
 const CHECKS_BEHIND: u32 = 5;
 
 pub(crate) struct CheckUp {
+    /// This call can cause an election, and almost any few bytes would decode as its other fields.
+    pub(crate) config_digest: ConfigDigest,
     /// Whether the caller leads, and finds the coordinator that it asks unfit.
     pub(crate) is_unfit: bool,
     /// Whether the caller has seen that one keep dying.
@@ -54,8 +57,12 @@ pub(crate) struct Vitals {
 pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
     let incarnation = Incarnation(rand::random());
+    let own_digest = peers.config.digest();
     let told_at = Mutex::new(None);
-    peers.network.handle(move |CheckUp { is_unfit, keeps_dying }| {
+    peers.network.handle(move |CheckUp { config_digest, is_unfit, keeps_dying }| {
+        if config_digest != own_digest {
+            return std::future::ready(Err(SqlError::corrupted("the request is for a cluster of another shape")));
+        }
         if is_unfit && memory::disk_stuck_for() >= STUCK_DISK_THAT_ENDS_A_PROCESS {
             asked.give_up("its disk is stuck");
         }
@@ -73,10 +80,12 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
 /// Until the cluster version allows the call it is refused, and nothing is known.
 async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: Arc<Coordinator>) {
     let checkups = &coordinator.checkups;
+    let config_digest = peers.config.digest();
     loop {
         let is_unfit = matches!(coordinator.leadership(), Leadership::Here(leader) if leader.is_unfit(other));
         let keeps_dying = checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
-        let vitals = peers.call(other, &CheckUp { is_unfit, keeps_dying }, CALL_TIMEOUT).await.ok();
+        let call = CheckUp { config_digest, is_unfit, keeps_dying };
+        let vitals = peers.call(other, &call, CALL_TIMEOUT).await.ok();
         let applied_here = coordinator.last_applied_commit().unwrap_or_default();
         checkups.with_record(other, |record, now| record.note(now, vitals, applied_here));
         sleep(if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL }).await;

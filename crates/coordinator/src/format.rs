@@ -61,7 +61,7 @@ model::formats! {
         3 => watermark: Watermark,
     }
 
-    #[since(V3)] call CheckUp { 0 => is_unfit: bool, 1 => keeps_dying: bool }
+    #[since(V3)] call CheckUp { 0 => config_digest: ConfigDigest, 1 => is_unfit: bool, 2 => keeps_dying: bool }
     struct Vitals { 0 => incarnation: Incarnation, 1 => disk_trouble: Duration, 2 => applied: Option<CommitNumber>, 3 => keeps_dying: bool }
     call GetClusterStatus {}
 
