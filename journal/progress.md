@@ -12,7 +12,7 @@ Each process reports how its own work goes. Only the leader decides, and only by
 | Work | Measured by | While there is none |
 | --- | --- | --- |
 | Reads, writes, flushes, spills and paging | `memory/src/disk_watch.rs`: the age of each call, and runs of failures. It is one number in a report. | A trial read of a data file, past the cache, and a trial write, every 4 s |
-| Streams | `interconnect/src/stalls.rs`: an echo that does not come back. `segment/src/blocked.rs` then tries that link with small and large packets. | A probe of 10 KiB now and then |
+| Streams | `interconnect/src/stalls.rs`: an echo that does not come back, while the kernel retransmits. `segment/src/blocked.rs` then tries that link with small and large packets. | A probe of 10 KiB now and then |
 | Staying up | `protocol/src/failure_detector/restarts.rs`: the lives between restarts, or between returns from a silence that cost a role | |
 
 These feed the remedies that existed. A copy loses its role only to a whole one, a host with two such copies is degraded, and a blocked link is a cut.
@@ -32,6 +32,7 @@ A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its
 
 - **A leader that kept crashing kept leading.** It was back in 0.2 s and won each election, nine times in a row, and each new term had seen no death. Now the standbys count too, and tell it.
 - **A coordinator that exited on a stuck disk kept its clients.** Its sockets stayed open until the stuck thread returned. It now shuts them down first.
+- **Any late echo began trials of its link.** On a starved cluster that is every connection, so now the kernel must be retransmitting too.
 - **`healthy` was true beside a cut**, once the benched host's copies had become mirrors.
 
 ## Measured

@@ -321,6 +321,10 @@ impl Link {
         !self.is_closed() && (unacknowledged > 0 || self.has_backlog())
     }
 
+    pub fn is_losing_packets(&self) -> bool {
+        crate::tcp::is_retransmitting(&socket2::SockRef::from(self.socket.as_ref()))
+    }
+
     /// When a part of a frame with data in it was last read.
     pub fn last_data_arrival(&self) -> Option<Instant> {
         *self.last_data_arrival.lock()

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use model::call::{Address, Lane};
-use model::version::FormatVersion;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -65,7 +64,7 @@ pub struct Network {
     estranged: Mutex<HashSet<Address>>,
     /// Some of the peers that a dial has failed to reach, since the list was last taken.
     unanswered_dials: Mutex<HashSet<Address>>,
-    /// Some of the peers to which a connection or a dial has stalled, since the list was last taken.
+    /// Some of the peers to which a connection has stalled, since the list was last taken.
     stalled_peers: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
@@ -139,7 +138,9 @@ impl Network {
             }
         }
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
-        let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
+        // Certificates are the first large packets of a connection.
+        let session = timeout(limit, Box::pin(tls.connect(stream))).await;
+        let (stream, session) = session.inspect_err(|_| self.note_stalled_peer(to))??;
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
@@ -212,7 +213,7 @@ impl Network {
         std::mem::take(&mut self.unanswered_dials.lock())
     }
 
-    /// Returns the peers to which a connection has stalled, or a dial has timed out, since this was last called.
+    /// Returns the peers to which a connection or its TLS handshake has stalled, since this was last called.
     pub fn take_stalled_peers(&self) -> HashSet<Address> {
         std::mem::take(&mut self.stalled_peers.lock())
     }
@@ -226,9 +227,6 @@ impl Network {
 
     fn note_failed_dial(&self, to: &str, error: &io::Error) {
         use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
-        if error.kind() == TimedOut && model::version::allows(FormatVersion::V2) {
-            self.note_stalled_peer(to);
-        }
         let mut unanswered = self.unanswered_dials.lock();
         if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
             && unanswered.len() < MOST_UNANSWERED_DIALS

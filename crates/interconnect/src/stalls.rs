@@ -54,7 +54,7 @@ impl Network {
             trial.link.discard_unsent_on_close();
             trial.call(address, &Echo(vec![0; LARGE_PACKET_BYTES].into())).await.ok()
         };
-        if !answers_small_packets().await {
+        if !model::version::allows(Echo::SINCE) || !answers_small_packets().await {
             return LinkTrial::Silent;
         }
         match timeout(LONGEST_LARGE_ECHO, large_echo).await {
@@ -109,7 +109,7 @@ async fn check(network: &Arc<Network>, address: Address, connection: Connection,
             let moved_before = connection.link.bytes_moved();
             sleep(ROUND).await;
             let is_crawling = connection.link.bytes_moved() - moved_before < TRIAL_BYTES as u64;
-            if is_crawling {
+            if is_crawling && connection.link.is_losing_packets() {
                 network.note_stalled_peer(&address);
             }
             let is_overtaken = is_crawling && is_new_connection_quick(network, &address, turn).await;

@@ -22,6 +22,25 @@ pub fn limit_backoff(socket: &Socket, longest: Duration) {
     };
 }
 
+/// Whether the kernel has timed out on the oldest packet that it has sent. A peer that is only busy still acknowledges those.
+pub fn is_retransmitting(socket: &Socket) -> bool {
+    /// Where `tcpi_retransmits` is in `struct tcp_info`.
+    const RETRANSMITS: usize = 2;
+    let mut info = [0_u8; 8];
+    let mut length = info.len() as libc::socklen_t;
+    // SAFETY: the kernel writes no more than `length` bytes, and nothing if it fails.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
+    info[RETRANSMITS] > 0
+}
+
 /// Replaces BBR, where that is the machine's default, with a congestion control that reacts to loss.
 ///
 /// BBR takes a few seconds of loss for a traffic policer, and then holds the connection to the rate that it had, which can
