@@ -22,7 +22,7 @@ A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its
 
 - **A call ages only while its thread is blocked**, by the kernel's word, and by looks and not by the clock. A thread that is preempted in the middle of a read is not stuck, and nor is a process that was paused.
 - **The other disk must have been shown to work since the trouble began.** Where one machine plays many hosts, a stall reaches their trials up to 4 s apart. Hence 10 s, where a stuck log gets 5.
-- **A failed read is not trouble.** It is damage to one file, which is read from the other copy and repaired.
+- **Failures count from the first to the last**, and not to now. One bad block is read from the other copy and repaired, and moves nothing.
 - **Slow flushes do not add up here.** They have their own rule, and a busy disk has many.
 - **A lack of bytes fails no trial**, since a rollback may cure it. Fewer than 64 free inodes do.
 - **One end's word is enough for a blocked link.** The other end may send nothing large. Each failed trial is bracketed by two prompt answers to small packets, and those come before TLS, which has large ones.
@@ -32,13 +32,30 @@ A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its
 
 - **A leader that kept crashing kept leading.** It was back in 0.2 s and won each election, nine times in a row, and each new term had seen no death. Now the standbys count too, and tell it.
 - **A coordinator that exited on a stuck disk kept its clients.** Its sockets stayed open until the stuck thread returned. It now shuts them down first.
+- **A leader that received no large packets could not hand over.** It examined the standbys with relayed heartbeats, whose replies are large, while its own small messages kept them from standing.
+  One client waited 78 s. With two or more blocked links it now hands over unexamined.
 - **Any late echo began trials of its link.** On a starved cluster that is every connection, so now the kernel must be retransmitting too.
 - **`healthy` was true beside a cut**, once the benched host's copies had become mirrors.
 
 ## Measured
 
 `bench/robustness/faults --only 'useless_disk|drop_large_packets|keep_crashing'` deals 42 variants, half of them with readers alone. Each lasts at least 30 s. Every client that has all three addresses must be served
-within 60 s, and `healthy` must be false. MEASURED
+within 60 s, and `healthy` must be false.
+
+All 42 were run once, on the tests' build, on one machine at a load of 170 to 320. One failed, and is the third item above. After its fix, that fault passed 12 times of 12.
+
+| Seconds, at worst | No reads | No commits | To health afterwards |
+| --- | ---: | ---: | ---: |
+| A disk hangs on reads | 15.3 | 15.2 | 17.3 |
+| ... hangs wholly | 5.0 | 5.0 | 17.9 |
+| ... is read-only, or has no inodes | 1.7 | 6.0 | 22.8 |
+| Large packets are dropped | 10.4 | 13.5 | 15.0 |
+| A host keeps crashing | 2.2 | 1.2 | 13.3 |
+
+These clients' queries are short and seldom spill, so the third and last rows understate what a long one waits. The reproductions time that: a query of 12 s ended after 26.
+
+`bench/robustness/starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, once at that load, changed no member and held no election. 48 statements were run again, 46 of them for the 5 s within which a newcomer
+must prove itself, and 3 of 35 looks at `status` said unhealthy. That was before trials of links were made rarer, and it was not repeated, nor compared with the earlier build at that load.
 
 ## Costs
 

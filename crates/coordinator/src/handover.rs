@@ -109,18 +109,25 @@ impl Leader {
     }
 
     pub(crate) async fn hand_over_if_degraded(&self, handovers: &Handovers) -> Infallible {
-        let peers = &self.log.peers;
         loop {
             sleep(LOOK_EVERY).await;
-            if self.is_degraded(peers.me)
-                && handovers.penalty.lock().is_over(handovers.started.elapsed())
-                && let Some(successor) = self.fit_standby().await
+            if handovers.penalty.lock().is_over(handovers.started.elapsed())
+                && let Some(successor) = self.successor_if_degraded().await
             {
                 tracing::warn!("handing over to coordinator {successor}, since this host is failing or slow");
                 handovers.penalty.lock().impose(handovers.started.elapsed());
                 self.log.hand_over_to(successor).await;
             }
         }
+    }
+
+    async fn successor_if_degraded(&self) -> Option<CoordinatorId> {
+        let peers = &self.log.peers;
+        if self.heartbeats.has_blocked_links(self.layout().coordinator_host(peers.me)) {
+            // Relayed heartbeats are large, so no standby can be examined. If this one does not stand, the other will.
+            return peers.others().min_by_key(|it| (self.is_degraded(*it), self.is_on_draining_host(*it)));
+        }
+        if self.is_degraded(peers.me) { self.fit_standby().await } else { None }
     }
 
     /// A standby that is neither degraded nor draining, and that would not have to hand the leadership straight back.

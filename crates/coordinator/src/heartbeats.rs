@@ -123,6 +123,10 @@ impl HeartbeatDriver {
         self.detector.lock().is_unfit_for_sessions(self.now(), host, disk_trouble)
     }
 
+    pub fn has_blocked_links(&self, host: HostId) -> bool {
+        self.detector.lock().has_blocked_links(self.now(), host)
+    }
+
     pub fn is_failing(&self, (segment, place): CopyId) -> bool {
         self.detector.lock().is_failing(self.now(), segment, place)
     }

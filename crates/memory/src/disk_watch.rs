@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use nix::errno::Errno;
 use parking_lot::Mutex;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -32,11 +33,21 @@ thread_local! {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskWork {
-    /// A failed read is damage to one file, which is repaired from the other copy. It says little of the disk.
     Read,
     Write,
     /// A busy disk's flushes are slow, so these count only when one of them is stuck.
     Flush,
+}
+
+impl DiskWork {
+    fn is_failure_of_the_disk(self, error: &io::Error) -> bool {
+        match self {
+            // A file that is short or missing is only damaged, and is repaired from the other copy.
+            DiskWork::Read => error.raw_os_error() == Some(Errno::EIO as i32),
+            // A lack of space may be the statement's own fault, which its rollback cures. A trial tells which it was.
+            DiskWork::Write | DiskWork::Flush => !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::NotFound),
+        }
+    }
 }
 
 /// A thread id, a serial number, and whether it is a flush.
@@ -72,9 +83,7 @@ pub fn watched<T>(work: DiskWork, call: impl FnOnce() -> io::Result<T>) -> io::R
     let mut slots = (0..SLOTS).map(|step| &UNDER_WAY[(thread as usize + step) % SLOTS]);
     let _slot = slots.find(|slot| slot.compare_exchange(0, this.0, Relaxed, Relaxed).is_ok()).map(Slot);
     let outcome = call();
-    // A lack of space may be the statement's own fault, which its rollback cures. A trial tells which it was.
-    let is_disks_fault = |error: &io::Error| !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::NotFound);
-    if work != DiskWork::Read && outcome.as_ref().is_err_and(is_disks_fault) {
+    if outcome.as_ref().is_err_and(|error| work.is_failure_of_the_disk(error)) {
         note_failure();
     }
     outcome

@@ -36,9 +36,7 @@ impl SpillArea {
     }
 
     pub(crate) fn read<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
-        // No other copy has a temporary file, so a failure to read one counts against the disk.
-        let outcome = watched(DiskWork::Read, call).inspect_err(|_| note_failure());
-        self.observe(outcome)
+        self.observe(watched(DiskWork::Read, call))
     }
 
     pub(crate) fn write<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {

@@ -163,7 +163,7 @@ impl Files {
         self.disk.flush(&file)
     }
 
-    /// Reads the start of some data file, past the page cache, for the sake of how long that takes. Damage is left to the scrub.
+    /// Reads the start of some data file, past the page cache, for the sake of what the disk's watch notes of it.
     pub fn try_a_read(&self) {
         let turn = self.trial_reads.fetch_add(1, Ordering::Relaxed) as usize;
         let id = {

@@ -233,6 +233,12 @@ impl FailureDetector {
         self.cuts.is_benched_and_blocked(host) || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
     }
 
+    /// Whether large packets fail between this host and several others. This reads the latest reports, since a leader on
+    /// that host may be unable to commit a decision, and so to make the next.
+    pub fn has_blocked_links(&self, now: Duration, host: HostId) -> bool {
+        self.sightings.blocked_links(now).iter().filter(|ends| ends.contains(&host)).count() >= 2
+    }
+
     /// Whether a copy answers but does not do its work, whether or not another has taken that over.
     pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
         self.sightings.is_failing(now, segment, place) || self.cuts.is_benched(place.host)
