@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 
+from _tracing import await_tracer
 from rig import Cluster, attempt, undecided, verdict
 
 CALLS = "pwrite64,pread64,fsync,fdatasync"
@@ -18,7 +19,7 @@ with Cluster(segments_per_host=1) as cluster:
     session, other = cluster.connect(on=standby["host"]), cluster.connect(on=cluster.processes(role="coordinator")[0]["host"])
     session.execute("SELECT pg_advisory_lock(7)")
     disk = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", f"--trace={CALLS}", f"--inject={CALLS}:delay_enter=300s", f"--attach={standby['pid']}"], stderr=subprocess.DEVNULL)
-    time.sleep(1)
+    await_tracer(standby)
     began, answers = time.monotonic(), []
     (client := threading.Thread(target=lambda: answers.append(attempt(session, SPILLS)), daemon=True)).start()
     client.join(60)

@@ -4,9 +4,9 @@ A query should be refused with 57P03, naming the segment, and be answered once e
 """
 
 import subprocess
-import time
 from pathlib import Path
 
+from _tracing import await_tracer
 from rig import Cluster, attempt, undecided, verdict
 
 QUERY = "SELECT count(*) FROM t WHERE m LIKE '%'  || right(m, 1)"
@@ -16,10 +16,11 @@ with Cluster(segments_per_host=1) as cluster:
     session.execute("CREATE TABLE t AS SELECT i, md5(i::text) m FROM generate_series(1, 400000) g(i)")
     [mirror] = cluster.processes(host="h3", role="mirror")
     [primary] = cluster.processes(segment=mirror["segment"], role="primary")
+    doomed = cluster.processes(host="h3")
     files = [f"--trace-path={path}" for path in Path(primary["dir"]).glob("files/*")]
     disk = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", "--trace=pread64", "--inject=pread64:error=EIO", *files, f"--attach={primary['pid']}"], stderr=subprocess.DEVNULL)
-    time.sleep(1)
-    cluster.signal(cluster.processes(host="h3"))
+    await_tracer(primary)
+    cluster.signal(doomed)
     got = attempt(session, QUERY)
     disk.kill()
     disk.wait()

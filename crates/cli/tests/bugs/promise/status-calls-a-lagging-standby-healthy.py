@@ -6,6 +6,7 @@
 import subprocess
 import time
 
+from _tracing import await_tracer
 from rig import Cluster, undecided, verdict
 
 with Cluster(segments_per_host=1) as cluster:
@@ -14,6 +15,7 @@ with Cluster(segments_per_host=1) as cluster:
     session.execute("CREATE TABLE t (i int)")
     options = ["--trace=fdatasync", "--inject=fdatasync:delay_enter=300s", f"--trace-path={standby['dir']}/raft.redb", f"--attach={standby['pid']}"]
     disk = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", *options], stderr=subprocess.DEVNULL)
+    await_tracer(standby)
     deadline = time.monotonic() + 20
     while (is_healthy := cluster.status()["healthy"]) and time.monotonic() < deadline:
         session.execute("INSERT INTO t VALUES (1)")
