@@ -4,7 +4,7 @@
 
 **Cause.** The watchdog began no round until every question of the last had been answered or given up.
 
-**Fix.** Each peer has its own question, and rounds go on meanwhile.
+**Fix.** Each peer has its own question. A round waits only for those that it asked, and for at most 12 s.
 
 **Test.** `a_peer_that_is_paused_does_not_put_off_finding_that_another_has_gone`.
 

@@ -20,6 +20,8 @@ use crate::Network;
 use crate::mailbox::{Mailbox, MailboxKey, lost_contact};
 
 const ROUND: Duration = Duration::from_secs(2);
+/// A round waits this long for its own questions, so that a starved cluster is asked less often.
+const LONGEST_ROUND: Duration = Duration::from_secs(12);
 /// A wait fails after this many rounds in which the other site was gone, since it was last seen at work ...
 const PATIENCE: u32 = 5;
 /// ... or after this many in which it was gone or in doubt.
@@ -75,13 +77,23 @@ pub(crate) fn start(network: &Arc<Network>) {
                     _ = rounds.tick() => break,
                 }
             }
+            let mut asked = Vec::new();
             for (address, waits) in watch.next_questions(&network) {
+                asked.push(address.clone());
                 let network = &network;
                 questions.push(async move {
                     let statuses = ask(network, &address, &waits).await;
                     (address, waits, statuses)
                 });
             }
+            let answers = async {
+                while asked.iter().any(|address| watch.being_asked.contains(address))
+                    && let Some((address, waits, statuses)) = questions.next().await
+                {
+                    watch.note_answer(address, waits, statuses);
+                }
+            };
+            let _ = tokio::time::timeout(LONGEST_ROUND, answers).await;
             network.close_idle_connections();
             if round % ROUNDS_BETWEEN_SWEEPS == 0 {
                 network.mailboxes.sweep();
@@ -128,7 +140,7 @@ async fn ask(network: &Arc<Network>, address: &str, waits: &[(Arc<Mailbox>, Site
     Vec::new()
 }
 
-/// Each peer has one question at a time, so one that is slow to answer holds up no question to another.
+/// Each peer has one question at a time, so one that is slow to answer holds up only the round that asked it.
 #[derive(Default)]
 struct Watch {
     misses: HashMap<Wait, Misses>,

@@ -18,7 +18,6 @@ use model::HostId;
 use model::call::Address;
 use model::directory::Directory;
 use parking_lot::Mutex;
-use protocol::HEARTBEAT;
 use tokio::time::{interval, sleep};
 
 /// The other copies on this host try the rest.
@@ -26,6 +25,7 @@ const MOST_HOSTS: usize = 8;
 const TRIALS_THAT_CONDEMN: u32 = 3;
 /// A peer that has been silent in so many trials in a row is the business of the probes.
 const SILENT_TRIALS: u32 = 3;
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Each host whose link is being tried, and whether that has been found blocked.
@@ -39,7 +39,7 @@ impl BlockedLinks {
 
     pub async fn run(&self, network: &Arc<Network>, directory: &Directory) -> Infallible {
         let mut trials = FuturesUnordered::new();
-        let mut looks = interval(HEARTBEAT);
+        let mut looks = interval(LOOK_EVERY);
         loop {
             tokio::select! {
                 Some(host) = trials.next() => drop(self.0.lock().remove(&host)),

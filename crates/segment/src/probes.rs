@@ -31,6 +31,7 @@ const QUICK_TRANSFER: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
 const SLOW_TRANSFER: Duration = Duration::from_millis(750);
 const LARGE_PROBE_EVERY: Duration = Duration::from_secs(5);
+const LONGEST_WITHOUT_A_LARGE_PROBE: Duration = Duration::from_secs(25);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
 pub struct Probe;
@@ -145,7 +146,9 @@ impl Probed {
         sleep(interval.saturating_sub(HEARTBEAT).mul_f64(rand::random())).await;
         let mut large_probe_at = Instant::now();
         loop {
-            let has_answered = if !is_measured && large_probe_at.elapsed() >= LARGE_PROBE_EVERY.max(2 * interval) {
+            let has_answered = if !is_measured
+                && large_probe_at.elapsed() >= (8 * interval).clamp(LARGE_PROBE_EVERY, LONGEST_WITHOUT_A_LARGE_PROBE)
+            {
                 large_probe_at = Instant::now();
                 let probe = BandwidthProbe(vec![0; interconnect::LARGE_PACKET_BYTES].into());
                 peers.call_on(Probe::LANE, place, &probe).await.is_ok()
