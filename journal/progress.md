@@ -54,8 +54,16 @@ All 42 were run once, on the tests' build, on one machine at a load of 170 to 32
 
 These clients' queries are short and seldom spill, so the third and last rows understate what a long one waits. The reproductions time that: a query of 12 s ended after 26.
 
-`bench/robustness/starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, once at that load, changed no member and held no election. 48 statements were run again, 46 of them for the 5 s within which a newcomer
-must prove itself, and 3 of 35 looks at `status` said unhealthy. That was before trials of links were made rarer, and it was not repeated, nor compared with the earlier build at that load.
+`bench/robustness/starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, on that machine at a load of 220 to 400. No run changed a member, and no answer was wrong. Each row is one run.
+
+| Build | Elections | Statements run again | Looks at `status` that said unhealthy | The load, and the close |
+| --- | ---: | ---: | ---: | --- |
+| Before | 1 | 3 | 2 of 30 | 99 and 104 s |
+| At first | 0 | 48 | 3 of 35 | 160 and 116 s |
+| Trials of links only while retransmitting | 0 | 42 | 4 of 43 | 154 and 137 s |
+| And the watchdog's rounds wait, and large probes are rarer | 0 | 22 | 3 of 40 | 115 and 128 s |
+
+In the one run whose logs were read, 46 of the 48 had met the 5 s within which a newcomer must prove itself. The machine's load differed from run to run, so it is not known how much of the remaining gap this work causes.
 
 ## Costs
 
