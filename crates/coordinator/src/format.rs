@@ -20,9 +20,9 @@ use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, Copy
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
-use crate::later_fields::KeepsLaterFields;
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
+use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
 use crate::witness_file::AskWitness;
@@ -74,8 +74,8 @@ model::formats! {
         5 => error: Option<SqlError>,
         6 => version: FormatVersion,
         7 => draining: Option<HostId>,
-        #[advisory(V3)] 180 => failing_coordinators: Vec<CoordinatorId>,
-        #[advisory(V3)] 181 => failing_copies: Vec<(SegmentId, Place)>,
+        #[advisory(V3)] 8 => failing_coordinators: Vec<CoordinatorId>,
+        #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
@@ -98,10 +98,10 @@ model::formats! {
     struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
-    #[since(V2)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
+    #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool }
     #[since(V2)] call CountClients {}
-    #[since(V2)] call KeepsLaterFields {}
+    #[since(V3)] call GetFinalLocks { 0 => term: Term }
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
     newtype HeldLocks(BTreeMap<Lockable, Vec<LockMode>>)
     enum ReadPreference { 0 => Primary, 1 => LessBusy, 2 => Mirror }

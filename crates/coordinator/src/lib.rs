@@ -12,6 +12,7 @@
 //! | `checkups` | finds the coordinators that answer, but cannot do their work |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
+//! | `succession` | passes a drained leader's advisory locks to the next |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
@@ -35,7 +36,6 @@ mod format;
 mod handover;
 mod heartbeats;
 mod history;
-mod later_fields;
 mod layout;
 mod leader;
 mod leadership;
@@ -45,6 +45,7 @@ mod raft;
 mod roster_file;
 mod routes;
 mod snapshot;
+mod succession;
 mod transaction;
 mod version;
 mod vouching;
@@ -67,6 +68,7 @@ pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
+pub use succession::LockHolders;
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;

@@ -38,7 +38,11 @@ crate::formats! {
     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
     struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
     enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
-    enum Lockable { 0 => Object(0 => object: ObjectId), 1 => Advisory { 0 => key: i64, 1 => is_pair: bool } }
+    enum Lockable {
+        0 => Object(0 => object: ObjectId),
+        1 => Advisory { 0 => key: i64, 1 => is_pair: bool },
+        #[since(V3)] 220 => Compaction(0 => table: ObjectId),
+    }
     enum LockMode {
         0 => Append,
         1 => Modify,
@@ -46,11 +50,11 @@ crate::formats! {
         140 => IntendAppend,
         141 => IntendModify,
         142 => IntendExclusive,
-        #[since(V2)] 143 => RowShare,
-        #[since(V2)] 144 => ShareUpdate,
-        #[since(V2)] 145 => Share,
-        #[since(V2)] 146 => ShareRow,
-        #[since(V2)] 147 => IntendShareUpdate,
+        #[since(V3)] 143 => RowShare,
+        #[since(V3)] 144 => ShareUpdate,
+        #[since(V3)] 145 => Share,
+        #[since(V3)] 146 => ShareRow,
+        #[since(V3)] 147 => IntendShareUpdate,
     }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
@@ -83,7 +87,7 @@ crate::formats! {
     enum Since {
         0 => Statement(0 => statement: StatementNumber),
         1 => Commit(0 => commit: CommitNumber),
-        #[since(V2)] 2 => Superseded,
+        #[since(V3)] 2 => Superseded,
     }
 
     enum Type {

@@ -13,6 +13,8 @@ pub enum Lockable {
         key: i64,
         is_pair: bool,
     },
+    /// The turn to compact a table.
+    Compaction(ObjectId),
 }
 
 impl From<ObjectId> for Lockable {
@@ -53,6 +55,19 @@ impl LockMode {
             Modify | IntendModify => IntendModify,
             ShareUpdate | IntendShareUpdate => IntendShareUpdate,
             Exclusive | Share | ShareRow | IntendExclusive => IntendExclusive,
+        }
+    }
+
+    /// The weakest mode of format version 2 that keeps out all that this one does.
+    #[must_use]
+    pub fn in_version_2(self) -> LockMode {
+        use LockMode::*;
+        match self {
+            RowShare => Append,
+            ShareUpdate => Modify,
+            IntendShareUpdate => IntendModify,
+            Share | ShareRow => Exclusive,
+            other => other,
         }
     }
 

@@ -79,7 +79,7 @@ model::formats! {
         8 => probes: Option<ProbePlan>,
         9 => version: FormatVersion,
         10 => defers_backfill: bool,
-        #[advisory(V2)] 11 => unlinked: Vec<CoordinatorId>,
+        #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
     }
 
@@ -106,8 +106,8 @@ model::formats! {
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
         #[advisory(V2)] 51 => load: u32,
-        #[advisory(V3)] 180 => disk_trouble: Option<Duration>,
-        #[advisory(V3)] 181 => blocked: Vec<HostId>,
+        #[advisory(V3)] 52 => disk_trouble: Option<Duration>,
+        #[advisory(V3)] 53 => blocked: Vec<HostId>,
     }
 
     enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }

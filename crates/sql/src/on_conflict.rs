@@ -14,6 +14,7 @@ use std::sync::Arc;
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Constraint, Index, Privileges, Table, Timing};
+use model::version::{self, FormatVersion};
 use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
@@ -115,7 +116,7 @@ impl Binder<'_> {
         }
         self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
         self.target_of(table).conflict_keys.extend(arbiters.iter().map(|key| key.id));
-        if self.environment.has_fixed_snapshot() {
+        if self.environment.has_fixed_snapshot() && version::allows(FormatVersion::V3) {
             rows = arbiters.iter().try_fold(rows, |rows, key| self.fail_on_superseded_rows(table, rows, key))?;
         }
         match &clause.update {
@@ -279,7 +280,7 @@ impl Binder<'_> {
                 }
             });
             let before = match action {
-                _ if !self.earlier_writes.is_in_with => Vec::new(),
+                _ if !self.earlier_writes.returns_keys => Vec::new(),
                 UPDATE => branch.columns(&old),
                 _ => columns_of(&row.fields),
             };
@@ -287,7 +288,7 @@ impl Binder<'_> {
         }
         let (plan, mut values) = self.rejoin(split);
         let before = values.split_off(table.columns.len() + ordinals.len());
-        self.earlier_writes.upserted = self.earlier_writes.is_in_with.then_some(before);
+        self.earlier_writes.upserted = self.earlier_writes.returns_keys.then_some(before);
         let ordinals = values.split_off(table.columns.len());
         let order =
             order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();

@@ -210,6 +210,11 @@ impl ClusterState {
         self.lineage.get(&term).copied()
     }
 
+    /// The last term before this one in which a leader served.
+    pub fn term_before(&self, term: Term) -> Option<Term> {
+        self.lineage.range(..term).next_back().map(|(earlier, _)| *earlier)
+    }
+
     /// Whether this log knows everything that a copy holds, however old.
     pub fn knows(&self, watermark: Watermark) -> bool {
         self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))
@@ -368,7 +373,10 @@ impl ClusterState {
         if !record.storages.iter().all(|storage| known.contains(storage)) {
             return Err(changed_meanwhile());
         }
-        let catalog = self.catalog.with_logged(&record.catalog)?;
+        let mut catalog = self.catalog.with(&record.catalog)?;
+        if self.version < FormatVersion::V3 {
+            catalog.forget_comments_on_checks_of_partitions(&record.catalog);
+        }
         let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
         Ok((catalog, dropped.into_iter().collect()))
     }
