@@ -277,12 +277,12 @@ impl SpillQueue {
         }
         let SpillBlocks { file, area, .. } = &self.blocks;
         let mut header = [0; HEADER_BYTES];
-        area.observe(file.read_exact_at(&mut header, self.unread.start))?;
+        area.read(|| file.read_exact_at(&mut header, self.unread.start))?;
         self.unread.start += HEADER_BYTES as u64;
         let length = body_length(&header).min(self.unread.end.saturating_sub(self.unread.start) as usize);
         crate::make_room(length)?;
         let mut piece = vec![0; length];
-        area.observe(file.read_exact_at(&mut piece, self.unread.start))?;
+        area.read(|| file.read_exact_at(&mut piece, self.unread.start))?;
         self.unread.start += length as u64;
         unseal(&header, &piece)?;
         Ok(Some(piece))
