@@ -45,9 +45,16 @@ impl DiskWork {
             // A file that is short or missing is only damaged, and is repaired from the other copy.
             DiskWork::Read => error.raw_os_error() == Some(Errno::EIO as i32),
             // A lack of space may be the statement's own fault, which its rollback cures. A trial tells which it was.
-            DiskWork::Write | DiskWork::Flush => !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::NotFound),
+            DiskWork::Write | DiskWork::Flush => {
+                !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::NotFound) && !lacks_descriptors(error)
+            }
         }
     }
+}
+
+/// Clients and their statements use those up, and would do the same on any other host.
+pub(crate) fn lacks_descriptors(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(Errno::EMFILE as i32)
 }
 
 /// A thread id, a serial number, and whether it is a flush.
@@ -213,6 +220,12 @@ mod tests {
         assert_eq!(findings.trouble(at(9)), Duration::ZERO);
         [20, 26, 32].into_iter().for_each(|second| findings.note_failure(at(second)));
         assert_eq!([33, 42].map(|second| findings.trouble(at(second)).as_secs()), [12, 0]);
+    }
+
+    #[test]
+    fn a_lack_of_descriptors_is_no_failure_of_the_disk() {
+        let failures = [Errno::EROFS, Errno::EMFILE].map(|errno| DiskWork::Write.is_failure_of_the_disk(&errno.into()));
+        assert_eq!(failures, [true, false]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use model::{Result, SqlError, SqlState};
 use nix::errno::Errno;
 use nix::sys::statvfs::statvfs;
 
-use crate::disk_watch::{DiskWork, note_failure, watched};
+use crate::disk_watch::{DiskWork, lacks_descriptors, note_failure, watched};
 
 /// The disk's free space is looked at each time that spill files have grown by this much.
 pub(crate) const QUOTA_STRIDE: u64 = 64 << 20;
@@ -75,7 +75,7 @@ impl SpillArea {
             }
             self.write_and_read_back(flushes)
         };
-        if trial().is_err() {
+        if trial().is_err_and(|error| !lacks_descriptors(&error)) {
             note_failure();
         }
     }
