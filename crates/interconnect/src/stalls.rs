@@ -64,10 +64,16 @@ impl Network {
         }
     }
 
-    /// Whether a process is answering at this address, or has not begun to listen there. Otherwise this may wait for ever.
+    /// Whether anything but silence comes from this address. A closed port, a rejected certificate or a name that does not
+    /// resolve is no sign of a frozen process. On silence this may wait for ever.
     pub async fn answers_or_refuses(self: &Arc<Self>, address: &str) -> bool {
-        !matches!(self.call(address, &Echo(Bytes::new())).await, Err(CallError::NotSent(_) | CallError::Lost(_)))
-            || self.was_refused(address, Echo::LANE)
+        if !model::version::allows(Echo::SINCE) {
+            return true;
+        }
+        match self.connect(address, Echo::LANE).await {
+            Ok(connection) => !matches!(connection.call(address, &Echo(Bytes::new())).await, Err(CallError::Lost(_))),
+            Err(error) => error.kind() != std::io::ErrorKind::TimedOut,
+        }
     }
 }
 

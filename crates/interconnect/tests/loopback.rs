@@ -140,6 +140,14 @@ async fn a_peer_that_is_paused_does_not_put_off_finding_that_another_has_gone() 
     }
 }
 
+#[tokio::test]
+async fn a_peer_that_turns_a_dial_away_is_not_silent() {
+    let [(network, _), (_stranger, address)] = [peer(1).await, peer(2).await];
+    assert!(network.answers_or_refuses(&address).await);
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    assert!(!network.answers_or_refuses(&frozen.local_addr().unwrap().to_string()).await);
+}
+
 struct Halve(u32);
 
 model::declare_format!(call Halve(0 => number: u32));
