@@ -233,10 +233,16 @@ impl FailureDetector {
         self.cuts.is_benched_and_blocked(host) || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
     }
 
-    /// Whether large packets fail between this host and several others. This reads the latest reports, since a leader on
-    /// that host may be unable to commit a decision, and so to make the next.
+    /// Whether large packets fail between this host and several others, most of which have fewer such links. Two faulty hosts
+    /// give every other host two, and would otherwise pass the leadership round in a circle.
+    ///
+    /// This reads the latest reports, since a leader on that host may be unable to commit a decision, and so to make the next.
     pub fn has_blocked_links(&self, now: Duration, host: HostId) -> bool {
-        self.sightings.blocked_links(now).iter().filter(|ends| ends.contains(&host)).count() >= 2
+        let links = self.sightings.blocked_links(now);
+        let links_at = |host: HostId| links.iter().filter(move |ends| ends.contains(&host));
+        let own = links_at(host).count();
+        let better_ends = links_at(host).flatten().filter(|end| links_at(**end).count() < own).count();
+        own >= 2 && 2 * better_ends > own
     }
 
     /// Whether a copy answers but does not do its work, whether or not another has taken that over.

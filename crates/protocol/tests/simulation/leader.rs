@@ -139,6 +139,10 @@ impl Leader {
         self.is_deposed = true;
     }
 
+    pub fn has_blocked_links(&self, now: Duration, host: HostId) -> bool {
+        self.detector.has_blocked_links(now - self.elected_at, host)
+    }
+
     pub fn has_two_whole_copies(&self, now: Duration, segment: SegmentId) -> bool {
         self.detector.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }

@@ -349,6 +349,18 @@ fn a_link_that_drops_large_packets_takes_the_primaries_off_one_end_on_the_word_o
 }
 
 #[test]
+fn only_the_hosts_that_drop_large_packets_are_blamed_for_their_links() {
+    for (hosts, faulty) in [(3, vec![0]), (4, vec![0, 3]), (6, vec![4, 5]), (8, vec![1, 6, 7])] {
+        let (mut world, _) = busy_cluster(0, hosts, 1);
+        let links = faulty.iter().flat_map(|to| (0..hosts).map(|from| (HostId(from), HostId(*to))));
+        world.blocked_links.extend(links);
+        wait(&mut world, 5);
+        let blamed = (0..hosts).filter(|host| world.leader().has_blocked_links(world.now, HostId(*host)));
+        assert_eq!(blamed.collect::<Vec<_>>(), faulty);
+    }
+}
+
+#[test]
 fn a_host_that_keeps_crashing_gets_no_role_back_until_it_stays_up() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4, 2);
