@@ -211,7 +211,10 @@ class Client:
         for serial in self.turns(0.5, writes=True):
             if settled is not self.connection:
                 with self.operation("settle") as line:
+                    line["commit_sent"] = now()
                     self.connection.execute(f"SET resident.mark = '{serial}'; CREATE TEMPORARY TABLE IF NOT EXISTS belongings (n int) DISTRIBUTED BY (n)")
+                    # What follows commits nothing, and so cannot be in doubt.
+                    del line["commit_sent"]
                     self.connection.execute("DEALLOCATE ALL; PREPARE mark AS SELECT current_setting('resident.mark'), pg_backend_pid()")
                     line["mark"] = [str(serial), self.connection.info.backend_pid]
                     settled = self.connection
