@@ -33,7 +33,10 @@ A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its
 - **A leader that kept crashing kept leading.** It was back in 0.2 s and won each election, nine times in a row, and each new term had seen no death. Now the standbys count too, and tell it.
 - **A coordinator that exited on a stuck disk kept its clients.** Its sockets stayed open until the stuck thread returned. It now shuts them down first.
 - **A leader that received no large packets could not hand over.** It examined the standbys with relayed heartbeats, whose replies are large, while its own small messages kept them from standing.
-  One client waited 78 s. With two or more blocked links it now hands over unexamined.
+  One client waited 78 s. With two or more blocked links it now hands over unexamined. The test is `hang/a-leader-that-gets-no-large-packets-keeps-leading.py`.
+- **Two such hosts would have passed the leadership round for ever**, since they give every other host two blocked links. Now most of the far ends must have fewer than the leader. An independent review found this and the next two by reading; each has a test.
+- **A lack of file descriptors counted as a failing disk**, so one client's cursors could have ended every session of their coordinator.
+- **Any dial that failed counted towards a coordinator's 45 s of silence**, even one that it had answered by turning it away. Now only a timeout does.
 - **Any late echo began trials of its link.** On a starved cluster that is every connection, so now the kernel must be retransmitting too.
 - **`healthy` was true beside a cut**, once the benched host's copies had become mirrors.
 
@@ -64,6 +67,8 @@ These clients' queries are short and seldom spill, so the third and last rows un
 | And the watchdog's rounds wait, and large probes are rarer | 0 | 22 | 3 of 40 | 115 and 128 s |
 
 In the one run whose logs were read, 46 of the 48 had met the 5 s within which a newcomer must prove itself. The machine's load differed from run to run, so it is not known how much of the remaining gap this work causes.
+
+The checker called an `08007` on the residents' `settle` a breach. That operation commits a CREATE TEMPORARY TABLE, so the answer was right. It now records `commit_sent` for that statement alone, and the checker's rule is unchanged.
 
 ## Costs
 
