@@ -20,7 +20,8 @@ with rig.Cluster(hosts=4, segments_per_host=2) as cluster:
     for _ in range(THREADS_OF_A_SEGMENT):
         threading.Thread(target=rig.attempt, args=(cluster.connect(on=leader["host"]), LOAD), daemon=True).start()
     time.sleep(3)
-    cluster.signal([leader], signal.SIGSTOP)
+    # Its host process would otherwise kill it, which also frees the threads.
+    cluster.signal([leader, *cluster.processes(role="host", host=leader["host"])], signal.SIGSTOP)
     time.sleep(10)
     db.execute("SET statement_timeout = '60s'")
     answer = rig.attempt(db, "SELECT count(*) FROM t")
