@@ -25,6 +25,7 @@ use crate::mailbox::{Mailboxes, Path};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
 const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
+const MOST_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
@@ -121,6 +122,21 @@ impl Network {
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
         let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(stream))).await??;
         self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    /// A peer hangs up on a newcomer that is slow to prove itself, as this process is when it is starved. That fails no query.
+    async fn introduce_patiently(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
+        let is_hang_up =
+            |error: &io::Error| matches!(error.kind(), PermissionDenied | UnexpectedEof | ConnectionReset | BrokenPipe);
+        let mut redials = if matches!(lane, Lane::Queries | Lane::Rows) { MOST_REDIALS } else { 0 };
+        loop {
+            let began = Instant::now();
+            match self.introduce_to(to, lane).await {
+                Err(error) if redials > 0 && is_hang_up(&error) && began.elapsed() >= HANDSHAKE_TIMEOUT => redials -= 1,
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
@@ -291,7 +307,7 @@ impl Network {
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
         let (link, mut reader) =
-            self.introduce_to(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
+            self.introduce_patiently(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

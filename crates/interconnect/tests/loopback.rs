@@ -148,6 +148,23 @@ async fn a_peer_that_turns_a_dial_away_is_not_silent() {
     assert!(!network.answers_or_refuses(&frozen.local_addr().unwrap().to_string()).await);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dialler_that_is_too_starved_to_prove_itself_in_time_dials_again() {
+    let [(network, _), (server, address)] = [peer(1).await, peer(1).await];
+    server.handle(|Halve(number)| std::future::ready(Ok(number / 2)));
+    let starved = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let mut call = std::pin::pin!(network.call_on(Lane::Rows, &address, &Halve(8)));
+            assert!(futures::poll!(&mut call).is_pending());
+            // This runs after the dial has begun to connect, and before it can answer.
+            tokio::spawn(async { std::thread::sleep(std::time::Duration::from_secs(7)) });
+            call.await.ok()
+        })
+    };
+    assert_eq!(tokio::task::spawn_blocking(starved).await.unwrap(), Some(4));
+}
+
 struct Halve(u32);
 
 model::declare_format!(call Halve(0 => number: u32));
