@@ -11,9 +11,10 @@ import _machines
 import psycopg
 import rig
 
-JOIN = "SELECT count(*) FROM t a JOIN t b ON a.m = b.m"
+QUERY = "SELECT m FROM t"
 
-with _machines.Machines("abcd", segments_per_host=2) as cluster:
+# With fewer segments, all the relayed replies would fit in one small packet.
+with _machines.Machines("abcd", segments_per_host=4) as cluster:
     cluster.connect().execute("CREATE TABLE t AS SELECT i, md5(i::text) m FROM generate_series(1, 20000) g(i) DISTRIBUTED BY (i)")
     leader = cluster.leader()
     others = ", ".join(_machines.address(name) for name in cluster.names if name != leader)
@@ -22,9 +23,8 @@ with _machines.Machines("abcd", segments_per_host=2) as cluster:
 
     def is_served():
         with suppress(psycopg.Error), cluster.connect(options="-c statement_timeout=10s") as client:
-            return rig.attempt(client, JOIN) == [(20000,)]
+            return len(client.execute(QUERY).fetchall()) == 20000
 
     began = time.monotonic()
-    was_served = _machines.eventually(is_served, 60)
-    waited, successor = time.monotonic() - began, cluster.leader()
-    rig.verdict(not was_served or successor == leader, f"{'served' if was_served else 'not served'} after {waited:.0f} s; {leader} led, and {successor} leads")
+    has_recovered = _machines.eventually(lambda: is_served() and cluster.leader() not in (None, leader), 60)
+    rig.verdict(not has_recovered, f"{leader} led, and after {time.monotonic() - began:.0f} s {cluster.leader()} leads")
