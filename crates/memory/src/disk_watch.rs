@@ -21,6 +21,11 @@ const SLOW_CALL: Duration = Duration::from_secs(1);
 const SLOW_RUN_GAP: Duration = Duration::from_secs(5);
 /// Likewise failures.
 const FAILING_RUN_GAP: Duration = Duration::from_secs(10);
+/// A stall that all hosts share ends for each at another moment, and the first must not pass for a disk that works beside the
+/// last. So for a while after a long stall there is some trouble still: too much to count as working, too little as failing.
+const LONG_STALL: Duration = Duration::from_secs(5);
+const AFTERMATH: Duration = Duration::from_secs(10);
+const TROUBLE_IN_THE_AFTERMATH: Duration = Duration::from_secs(3);
 
 /// Each is zero, or an encoded [`Call`] that is under way. Nothing here allocates, so the memory guard never refuses it.
 static UNDER_WAY: [AtomicU64; SLOTS] = [const { AtomicU64::new(0) }; SLOTS];
@@ -152,15 +157,18 @@ struct Findings {
     oldest: Duration,
     /// How long some read or write has been slow, in all, and how long ago that last was.
     slow_run: Option<(Duration, Duration)>,
+    /// What is left of the time after a long stall.
+    aftermath: Duration,
     /// The first and the last failure of a run.
     failures: Option<(Instant, Instant)>,
 }
 
 impl Findings {
-    const NONE: Findings = Findings { oldest: Duration::ZERO, slow_run: None, failures: None };
+    const NONE: Findings = Findings { oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
 
     fn note_ages(&mut self, ages: &Ages) {
         self.oldest = ages.0.iter().map(|(_, age)| *age).max().unwrap_or_default();
+        self.aftermath = if self.oldest >= LONG_STALL { AFTERMATH } else { self.aftermath.saturating_sub(LOOK_EVERY) };
         self.slow_run = if ages.0.iter().any(|(call, age)| !call.is_flush() && *age >= SLOW_CALL) {
             Some((self.slow_run.unwrap_or_default().0 + LOOK_EVERY, Duration::ZERO))
         } else {
@@ -178,7 +186,9 @@ impl Findings {
     }
 
     fn trouble(&self, now: Instant) -> Duration {
-        self.oldest.max(self.slow_run.unwrap_or_default().0).max(self.failing_for(now).unwrap_or_default())
+        let lingering = if self.aftermath.is_zero() { Duration::ZERO } else { TROUBLE_IN_THE_AFTERMATH };
+        let failing = self.failing_for(now).unwrap_or_default();
+        self.oldest.max(self.slow_run.unwrap_or_default().0).max(failing).max(lingering)
     }
 }
 
@@ -209,6 +219,17 @@ mod tests {
         assert_eq!(trouble_after(DiskWork::Read, 6, true), 40);
         assert_eq!(trouble_after(DiskWork::Read, 2, true), 0);
         assert_eq!(trouble_after(DiskWork::Flush, 6, true), 0);
+    }
+
+    #[test]
+    fn some_trouble_lingers_after_a_long_stall() {
+        let mut findings = Findings::NONE;
+        findings.note_ages(&Ages(vec![(Call::new(7, 0, DiskWork::Flush), Duration::from_secs(40))]));
+        let after_looks = |looks| {
+            (0..looks).for_each(|_| findings.note_ages(&Ages::default()));
+            findings.trouble(Instant::now()).as_secs()
+        };
+        assert_eq!([0, 1, 18, 1].map(after_looks), [40, 3, 3, 0]);
     }
 
     #[test]
