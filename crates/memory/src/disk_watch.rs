@@ -164,7 +164,8 @@ struct Findings {
 }
 
 impl Findings {
-    const NONE: Findings = Findings { oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
+    const NONE: Findings =
+        Findings { oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
 
     fn note_ages(&mut self, ages: &Ages) {
         self.oldest = ages.0.iter().map(|(_, age)| *age).max().unwrap_or_default();

@@ -55,6 +55,11 @@ impl Status {
         self.select(|process| process.host == host)
     }
 
+    /// A host's coordinator with its host process, which would otherwise kill it if it stayed paused for long.
+    pub fn coordinator_and_supervisor(&self, host: &str) -> Processes {
+        self.select(|it| it.host == host && matches!(it.role, Role::Host | Role::Coordinator | Role::Standby))
+    }
+
     pub fn copies_of(&self, segment: u16) -> Processes {
         self.select(|process| process.segment == Some(segment))
     }

@@ -155,7 +155,8 @@ async fn a_damaged_log_is_replaced_from_the_others_even_after_it_has_been_purged
     let session = cluster.connect().await;
     session.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
     // One standby falls so far behind that it needs a snapshot.
-    let laggard = cluster.status().await.one(Role::Standby).alone();
+    let status = cluster.status().await;
+    let laggard = status.coordinator_and_supervisor(&status.one(Role::Standby).host);
     laggard.pause();
     for n in 0..1500 {
         session.run(&format!("INSERT INTO t VALUES ({n})")).await;
@@ -246,9 +247,10 @@ async fn a_standby_that_hangs_does_not_keep_its_clients_locks() {
     writer.run("BEGIN; UPDATE t SET n = n + 1").await;
     reader.run("BEGIN; SELECT n FROM t").await;
 
-    standby.alone().pause();
+    let sleeper = status.coordinator_and_supervisor(&standby.host);
+    sleeper.pause();
     direct.run("UPDATE t SET n = n + 10").await;
-    standby.alone().resume();
+    sleeper.resume();
     assert!(writer.try_rows("COMMIT").await.is_err());
     assert_eq!(reader.value("SELECT n FROM t").await, "10");
 }
@@ -263,7 +265,7 @@ async fn a_session_whose_temporary_table_went_in_a_failover_does_not_fall_throug
 
     // The session's coordinator sleeps for so long that another takes over, and gives the session up.
     let status = cluster.status().await;
-    let sleeper = status.one(Role::Coordinator).alone();
+    let sleeper = status.coordinator_and_supervisor(&home);
     let other = cluster.connect_at(&status.one(Role::Standby).host).await;
     sleeper.pause();
     let is_gone = async || other.try_rows(&temporary).await.err().filter(|error| sqlstate(error) == Some("42P01"));

@@ -239,13 +239,14 @@ async fn each_coordinator_sees_at_once_what_another_has_committed_or_rolled_back
     let [leader, standby, _] = coordinators(&status);
     let [direct, laggard] =
         [leader, standby.clone()].map(|host| &sessions[HOSTS.iter().position(|it| *it == host).unwrap()]);
-    standby_on(&status, &standby).pause();
+    let sleeper = status.coordinator_and_supervisor(&standby);
+    sleeper.pause();
     for _ in 0..200 {
         direct.run("UPDATE t SET n = n + 1").await;
     }
     let wake = async {
         sleep(Duration::from_millis(100)).await;
-        standby_on(&status, &standby).resume();
+        sleeper.resume();
     };
     assert_eq!(tokio::join!(laggard.value("TABLE t"), wake).0, "230");
 }
