@@ -2,6 +2,9 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
+use std::mem::ManuallyDrop;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -27,6 +30,7 @@ const CONTROL_THREADS: usize = 2;
 pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
+pub const SESSION_THREAD_NAME: &str = "session";
 const MOST_SESSION_THREADS: usize = 8;
 /// Long work leaves the sessions' threads, and each that leaves must be replaced. So this is more than all sessions need.
 const MOST_ABSENT_THREADS: usize = 8192;
@@ -34,6 +38,9 @@ const MOST_ABSENT_THREADS: usize = 8192;
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DISK_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// A process that has failed is ended by the kernel after so many seconds, if it is stuck in writing down why.
+const SECONDS_TO_EXIT: u32 = 3;
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
 const GATHERING_PATIENCE: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
@@ -107,7 +114,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
-    let sessions = runtime("session", threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
+    let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
@@ -121,6 +128,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
         let disk_failure = spill_disk_failure(broker.clone());
+        control.spawn(memory::keep_watching(tokio::time::sleep));
+        control.spawn(keep_trying_the_disk(broker.clone()));
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
@@ -132,6 +141,10 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
             failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
         }
     });
+    if !memory::disk_stuck_for().is_zero() {
+        hang_up_on_everyone();
+        nix::unistd::alarm::set(SECONDS_TO_EXIT);
+    }
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
 }
@@ -144,6 +157,26 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
             return error;
         }
+    }
+}
+
+/// A process's sockets stay open until its last thread has gone, and one that waits for a stuck disk cannot even be killed.
+fn hang_up_on_everyone() {
+    let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    for descriptor in descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+        // SAFETY: it is never closed here, and both calls fail harmlessly on whatever is not an open socket.
+        let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
+        // The runtime's own sockets have no such address.
+        let _ = socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both));
+    }
+}
+
+/// An idle coordinator has nothing else by which to know its disk.
+async fn keep_trying_the_disk(broker: Arc<Broker>) {
+    loop {
+        tokio::time::sleep(if memory::is_disk_in_doubt() { DISK_CHECK_INTERVAL } else { DISK_TRIAL_INTERVAL }).await;
+        let broker = broker.clone();
+        let _ = tokio::task::spawn_blocking(move || broker.try_spill_disk(true)).await;
     }
 }
 

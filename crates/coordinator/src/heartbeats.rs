@@ -119,6 +119,18 @@ impl HeartbeatDriver {
         self.detector.lock().is_degraded(host)
     }
 
+    pub fn is_unfit_for_sessions(&self, host: HostId, disk_trouble: Duration) -> bool {
+        self.detector.lock().is_unfit_for_sessions(self.now(), host, disk_trouble)
+    }
+
+    pub fn has_blocked_links(&self, host: HostId) -> bool {
+        self.detector.lock().has_blocked_links(self.now(), host)
+    }
+
+    pub fn is_failing(&self, (segment, place): CopyId) -> bool {
+        self.detector.lock().is_failing(self.now(), segment, place)
+    }
+
     pub fn outage(&self, state: &ClusterState) -> Outage {
         self.detector.lock().outage(self.now(), state)
     }
@@ -301,6 +313,7 @@ impl Leader {
             let oldest_snapshot = Some(self.oldest_snapshot());
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
+            detector.lock().note_leaders_host(applied.state.layout().coordinator_host(self.log.peers.me));
             // Only a drain waits for these, so that they never keep a role on a failing host.
             if applied.state.draining().is_some() {
                 earlier_sorts.drain(..).for_each(|(segment, commit)| gate.lock().note_sort(segment, commit));

@@ -20,6 +20,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::checkups::Checkups;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
@@ -47,6 +48,7 @@ pub struct Leader {
     pub(crate) log: ReplicatedLog,
     pub(crate) runtime: Handle,
     pub(crate) heartbeats: HeartbeatDriver,
+    pub(crate) checkups: Arc<Checkups>,
     pub(crate) vouching: Vouching,
     pub(crate) pins: Pins,
     pub(crate) standby_pins: StandbyPins,
@@ -81,6 +83,7 @@ impl Leader {
         term: Term,
         handovers: &Handovers,
         clients: Arc<Clients>,
+        checkups: Arc<Checkups>,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
@@ -107,6 +110,7 @@ impl Leader {
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),
+            checkups,
             vouching,
             pins,
             routes_in_use: RoutesInUse::default(),
@@ -198,7 +202,7 @@ impl Leader {
     }
 
     pub fn is_degraded(&self, coordinator: CoordinatorId) -> bool {
-        self.heartbeats.is_degraded(self.layout().coordinator_host(coordinator))
+        self.heartbeats.is_degraded(self.layout().coordinator_host(coordinator)) || self.is_unfit(coordinator)
     }
 
     /// Returns the coordinator that made the attestation, unless that is a process which has been replaced.

@@ -27,6 +27,7 @@ use crate::watchdog::AtWork;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
 const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
+const MOST_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
@@ -70,6 +71,8 @@ pub struct Network {
     estranged: Mutex<HashSet<Address>>,
     /// Some of the peers that a dial has failed to reach, since the list was last taken.
     unanswered_dials: Mutex<HashSet<Address>>,
+    /// Some of the peers to which a connection has stalled, since the list was last taken.
+    stalled_peers: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -87,6 +90,7 @@ impl Network {
             dials,
             estranged,
             unanswered_dials,
+            stalled_peers: Mutex::default(),
             handlers,
             mailboxes,
         })
@@ -126,6 +130,21 @@ impl Network {
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
+    /// A peer hangs up on a newcomer that is slow to prove itself, as this process is when it is starved. That fails no query.
+    async fn introduce_patiently(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
+        let is_hang_up =
+            |error: &io::Error| matches!(error.kind(), PermissionDenied | UnexpectedEof | ConnectionReset | BrokenPipe);
+        let mut redials = if matches!(lane, Lane::Queries | Lane::Rows) { MOST_REDIALS } else { 0 };
+        loop {
+            let began = Instant::now();
+            match self.introduce_to(to, lane).await {
+                Err(error) if redials > 0 && is_hang_up(&error) && began.elapsed() >= HANDSHAKE_TIMEOUT => redials -= 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
     async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
         let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
         stream.set_nodelay(true)?;
@@ -141,8 +160,17 @@ impl Network {
             }
         }
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
-        let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
+        // Certificates are the first large packets of a connection.
+        let session = timeout(limit, Box::pin(tls.connect(stream))).await;
+        let (stream, session) = session.inspect_err(|_| self.note_stalled_peer(to))??;
         self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    /// Goes through the first part of a dial, and hangs up.
+    pub(crate) async fn prove_membership(&self, to: &str) -> io::Result<()> {
+        let mut stream = TcpStream::connect(to).await?;
+        stream.set_nodelay(true)?;
+        self.credentials.answer(&mut stream, to).await
     }
 
     fn open_link(&self, stream: TcpStream, cipher: Option<Cipher>) -> io::Result<(CloseOnDrop, FrameReader)> {
@@ -208,6 +236,18 @@ impl Network {
     /// Returns the peers that have not answered a dial since this was last called, not even with a refusal.
     pub fn take_unanswered_dials(&self) -> HashSet<Address> {
         std::mem::take(&mut self.unanswered_dials.lock())
+    }
+
+    /// Returns the peers to which a connection or its TLS handshake has stalled, since this was last called.
+    pub fn take_stalled_peers(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.stalled_peers.lock())
+    }
+
+    pub(crate) fn note_stalled_peer(&self, address: &str) {
+        let mut stalled = self.stalled_peers.lock();
+        if stalled.len() < MOST_UNANSWERED_DIALS {
+            stalled.insert(address.to_owned());
+        }
     }
 
     fn note_failed_dial(&self, to: &str, error: &io::Error) {
@@ -287,7 +327,7 @@ impl Network {
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
         let (link, mut reader) =
-            self.introduce_to(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
+            self.introduce_patiently(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

@@ -16,6 +16,7 @@ use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::charge_to_process;
+use crate::disk_watch::{DiskWork, watched};
 use crate::spill_area::SpillArea;
 use crate::spill_extents::Backing;
 
@@ -94,7 +95,7 @@ impl TemporaryFile {
     pub fn new(owner: &SpillOwner) -> Result<Arc<TemporaryFile>> {
         charge_to_process(|| {
             let area = &owner.area;
-            let backing = area.observe(area.descriptors.open(&area.dir))?;
+            let backing = area.write(|| area.descriptors.open(&area.dir))?;
             let (counted, is_revoked) = Default::default();
             let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, counted, is_revoked });
             area.quota.files.lock().insert(Arc::as_ptr(&file).addr(), Arc::downgrade(&file));
@@ -114,7 +115,7 @@ impl TemporaryFile {
         }
         let outcome = charge_to_process(|| {
             let _turn = area.quota.turn.lock();
-            let disk = area.observe(nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
+            let disk = area.read(|| nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
             let free_bytes = disk.blocks_available() * disk.fragment_size();
             self.check()?;
             area.quota.enforce(*account, free_bytes.saturating_sub(KEPT_FOR_LOGS_BYTES + more))
@@ -124,13 +125,13 @@ impl TemporaryFile {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        self.owner.area.observe(self.backing.write_all_at(bytes, offset))?;
+        self.owner.area.write(|| self.backing.write_all_at(bytes, offset))?;
         self.check()
     }
 
     /// What was never written reads as zeroes, if something beyond it was.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        let read = self.backing.read_exact_at(bytes, offset);
+        let read = watched(DiskWork::Read, || self.backing.read_exact_at(bytes, offset));
         self.check()?;
         self.owner.area.observe(read)
     }

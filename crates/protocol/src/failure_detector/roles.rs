@@ -11,7 +11,9 @@ use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
-use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
+use super::sightings::{
+    Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_working_disk, is_caught_up,
+};
 use crate::{ClusterState, Command, Member, Membership, Place, Report, RouteTarget, WriteGate};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
@@ -56,6 +58,11 @@ pub(super) struct Roles<'a> {
 impl<'a> Roles<'a> {
     pub fn next_step(&mut self) -> Option<Command> {
         let Membership { primary, mirror, .. } = *self.membership();
+        for (member, limit) in [(primary, PRIMARY_SILENCE), (mirror, MIRROR_SILENCE)] {
+            if let Some(member) = member.filter(|member| self.is_gone(*member, limit)) {
+                self.sightings.note_given_up(self.segment, member);
+            }
+        }
         let Some(primary) = primary.filter(|primary| !self.is_gone(*primary, PRIMARY_SILENCE)) else {
             return self.replace_primary();
         };
@@ -76,8 +83,10 @@ impl<'a> Roles<'a> {
             report.epoch == self.membership().epoch && !self.is_degraded(primary) && self.has_waited_too_long(&report);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| self.has_worse_disk(mirrors, &report));
+        let mirrors_disk_has_failed = mirrors.is_some_and(|mirrors| has_failed_disk(mirrors, &report));
         let is_at_fault = self.is_degraded(primary)
-            || mirrors.is_some_and(|mirrors| self.has_worse_disk(&report, mirrors))
+            || mirrors
+                .is_some_and(|mirrors| self.has_worse_disk(&report, mirrors) || has_failed_disk(&report, mirrors))
             || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
@@ -94,11 +103,18 @@ impl<'a> Roles<'a> {
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
                 self.replace_mirror(primary)
             }
-            Some(mirror) if mirror_has_bad_disk => {
+            // Reads that are stuck on a mirror start again only when it has left.
+            Some(mirror)
+                if mirror_has_bad_disk || (mirrors_disk_has_failed && self.is_in_use(RouteTarget::Mirror(mirror))) =>
+            {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
             }
-            Some(mirror) if self.is_degraded(mirror) => self.replace_mirror(primary),
+            // It may still take commits, which is better than having no mirror.
+            Some(mirror) if self.is_degraded(mirror) || mirrors_disk_has_failed => {
+                let stand_in = self.mirror_candidate(primary, |other| self.is_trusted(other))?;
+                Some(self.reconfigure(Some(primary), Some(stand_in)))
+            }
             Some(mirror) if self.is_draining(primary) || self.is_draining(mirror) => {
                 self.drain(primary, &report, mirror)
             }
@@ -110,7 +126,12 @@ impl<'a> Roles<'a> {
     /// Whether the segment has a primary, and no copy that is or could be a good mirror now, or is about to answer.
     pub fn wants_another_copy(&self) -> bool {
         let Membership { primary: Some(primary), mirror, .. } = *self.membership() else { return false };
-        mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror))
+        let has_failed = |mirror| {
+            self.answer_of(mirror)
+                .zip(self.answer_of(primary))
+                .is_some_and(|(its, primarys)| has_failed_disk(its, primarys))
+        };
+        mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror) || has_failed(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
@@ -283,8 +304,9 @@ impl<'a> Roles<'a> {
         self.cuts.is_benched(process.place.host)
     }
 
+    /// Whether it should have a role only while no other copy can take that.
     fn is_degraded(&self, process: Member) -> bool {
-        self.degraded.has(process.place.host)
+        self.degraded.has(process.place.host) || self.sightings.keeps_dying(self.now, self.segment, process.place)
     }
 
     fn is_draining(&self, process: Member) -> bool {
@@ -292,7 +314,10 @@ impl<'a> Roles<'a> {
     }
 
     fn is_trusted(&self, process: Member) -> bool {
-        self.is_unpunished(process) && !self.is_degraded(process) && !self.is_draining(process)
+        self.is_unpunished(process)
+            && !self.is_degraded(process)
+            && !self.is_draining(process)
+            && !self.answer_of(process).is_some_and(has_failing_disk)
     }
 
     fn is_unpunished(&self, process: Member) -> bool {
@@ -330,4 +355,8 @@ impl<'a> Roles<'a> {
     fn membership(&self) -> &'a Membership {
         self.state.membership(self.segment)
     }
+}
+
+fn has_failed_disk(copy: &Report, other: &Report) -> bool {
+    copy.disk_trouble.is_some_and(|trouble| has_failed_beside(trouble, other))
 }
