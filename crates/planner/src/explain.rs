@@ -15,14 +15,25 @@ use plan::{Grid, Window, WindowFunction};
 
 use crate::{NodeActuals, Planned, Revision};
 
+/// What EXPLAIN shows beside the nodes' headings.
+#[derive(Clone, Copy)]
+pub struct Shown {
+    pub costs: bool,
+    pub expressions: bool,
+}
+
+impl Shown {
+    pub const EXPRESSIONS: Shown = Shown { costs: false, expressions: true };
+}
+
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
-pub fn explain(planned: &Planned, costs: bool, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
-    let mut writer = Writer { planned, costs, actuals, lines: Vec::new() };
+pub fn explain(planned: &Planned, shown: Shown, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
+    let mut writer = Writer { planned, shown, actuals, lines: Vec::new() };
     writer.node(&planned.plan.root, Gang::Coordinator, 0);
-    if costs {
+    if shown.costs {
         writer.lines.push(format!("Estimated processor time: {}", milliseconds(planned.plan.cost)));
     }
-    if !planned.revisions.is_empty() {
+    if shown.expressions && !planned.revisions.is_empty() {
         writer.revisions();
     }
     writer.lines
@@ -36,7 +47,7 @@ impl Revision {
 
 /// Names a node on one line, with its keys if it has any.
 pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
-    let writer = Writer { planned, costs: false, actuals: None, lines: Vec::new() };
+    let writer = Writer { planned, shown: Shown::EXPRESSIONS, actuals: None, lines: Vec::new() };
     let heading = heading(&node.operator, gang, planned.plan.grid);
     let name = heading.split("  (").next().unwrap_or_default();
     let is_key = |(label, text): &(&str, String)| {
@@ -50,7 +61,7 @@ pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
 
 /// The labelled lines beneath a node's heading, without the empty ones.
 pub(crate) fn details(planned: &Planned, operator: &Operator) -> impl Iterator<Item = (&'static str, String)> {
-    let writer = Writer { planned, costs: false, actuals: None, lines: Vec::new() };
+    let writer = Writer { planned, shown: Shown::EXPRESSIONS, actuals: None, lines: Vec::new() };
     writer.details(operator).into_iter().filter(|(_, text)| !text.is_empty())
 }
 
@@ -78,7 +89,7 @@ fn joins(planned: &Planned) -> Vec<String> {
 
 struct Writer<'a> {
     planned: &'a Planned,
-    costs: bool,
+    shown: Shown,
     actuals: Option<&'a HashMap<NodeId, NodeActuals>>,
     lines: Vec<String>,
 }
@@ -108,8 +119,8 @@ impl Writer<'_> {
             return self.node(&node.inputs[0], gang, depth);
         }
         let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
-        let mut details = self.details(&node.operator);
-        if self.costs {
+        let mut details = if self.shown.expressions { self.details(&node.operator) } else { Vec::new() };
+        if self.shown.costs {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
         }
         if let Some(actuals) = &self.actuals {

@@ -5,24 +5,24 @@ use std::collections::HashMap;
 use plan::physical::{Gang, Node, NodeId, Operator};
 use serde_json::{Value, json};
 
-use crate::explain::{details, heading};
+use crate::explain::{Shown, details, heading};
 use crate::{NodeActuals, Planned};
 
 type Actuals<'a> = Option<&'a HashMap<NodeId, NodeActuals>>;
 
 /// The value of the key `Plan`. Its `Total Cost` is the estimated processor time, in milliseconds.
-pub fn explain_as_json(planned: &Planned, costs: bool, actuals: Actuals) -> Value {
-    let mut root = node(planned, &planned.plan.root, Gang::Coordinator, costs, actuals);
-    if costs {
+pub fn explain_as_json(planned: &Planned, shown: Shown, actuals: Actuals) -> Value {
+    let mut root = node(planned, &planned.plan.root, Gang::Coordinator, shown, actuals);
+    if shown.costs {
         root["Total Cost"] = json!(milliseconds(planned.plan.cost));
     }
     root
 }
 
-fn node(planned: &Planned, this: &Node, gang: Gang, costs: bool, actuals: Actuals) -> Value {
+fn node(planned: &Planned, this: &Node, gang: Gang, shown: Shown, actuals: Actuals) -> Value {
     let actual = actuals.and_then(|actuals| actuals.get(&this.id));
     if this.is_standby() && actual.is_none() {
-        return node(planned, &this.inputs[0], gang, costs, actuals);
+        return node(planned, &this.inputs[0], gang, shown, actuals);
     }
     let heading = heading(&this.operator, gang, planned.plan.grid);
     let mut json = json!({ "Node Type": kind(&heading), "Description": heading });
@@ -36,11 +36,11 @@ fn node(planned: &Planned, this: &Node, gang: Gang, costs: bool, actuals: Actual
         json["Relation Name"] = json!(name);
         json["Alias"] = json!(alias.unwrap_or(name));
     }
-    for (label, text) in details(planned, &this.operator) {
+    for (label, text) in details(planned, &this.operator).filter(|_| shown.expressions) {
         // PostgreSQL's are lists, and tools join their elements.
         json[label] = if matches!(label, "Sort Key" | "Group Key") { json!([text]) } else { json!(text) };
     }
-    if costs {
+    if shown.costs {
         json["Plan Rows"] = json!(this.estimated_rows.round() as u64);
     }
     if actuals.is_some() {
@@ -52,7 +52,7 @@ fn node(planned: &Planned, this: &Node, gang: Gang, costs: bool, actuals: Actual
         json["Spilled Bytes"] = json!(actual.map_or(0, |actual| actual.spilled_bytes));
     }
     if !this.inputs.is_empty() {
-        let input = |(position, input)| node(planned, input, this.operator.input_gang(position, gang), costs, actuals);
+        let input = |(position, input)| node(planned, input, this.operator.input_gang(position, gang), shown, actuals);
         json["Plans"] = this.inputs.iter().enumerate().map(input).collect();
     }
     json

@@ -59,7 +59,7 @@ pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
-pub use explain::explain;
+pub use explain::{Shown, explain};
 pub use explain_json::explain_as_json;
 pub use feedback::{Feedback, Trace};
 pub use observed::{Findings, Sensitivity, findings};

@@ -281,7 +281,12 @@ impl<'a> Binder<'a> {
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, style: *style }
+                let expressions = !(self.usage.has_hidden_rows && self.calls.has_result_of_rows);
+                Statement::Explain {
+                    statement,
+                    analyze: *analyze,
+                    style: crate::ExplainStyle { expressions, ..*style },
+                }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;

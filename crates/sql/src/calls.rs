@@ -39,4 +39,6 @@ pub(crate) struct Calls {
     /// Whether a definition is being bound, or a view that it reads. No call is made then.
     pub are_only_defined: bool,
     pub has_any: bool,
+    /// Whether a call that is made first has a subquery in its arguments. Its result is a constant of the plan.
+    pub has_result_of_rows: bool,
 }

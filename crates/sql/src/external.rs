@@ -159,6 +159,8 @@ impl Binder<'_> {
     pub fn read_error_log(&mut self, args: &[Expr]) -> Result<(Logical, Source)> {
         refuse(self.recorder.is_some(), "gp_read_error_log in a view")?;
         let (table, log) = self.error_log_named(args)?;
+        // The caller has not named the log, and a view of that name would run its owner's functions as the caller.
+        self.table(&log)?;
         let (plan, source) = self.read_relation(&log, None)?;
         let relation = source.fields.iter().find(|field| field.name == "relname");
         let relation =

@@ -19,6 +19,8 @@ pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 #[derive(Default)]
 pub(crate) struct Usage {
     pub columns: HashSet<ColumnId>,
+    /// Whether a view has read a relation that the user may not.
+    pub has_hidden_rows: bool,
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {

@@ -43,6 +43,7 @@ impl Binder<'_> {
         if self.denial.is_none() {
             self.denial = self.check(role, relation, any_of).and_then(|()| self.check_not_anothers(relation)).err();
         }
+        self.usage.has_hidden_rows |= role != self.user() && self.require(relation, any_of).is_err();
         // Every statement that changes rows comes by here, except REFRESH.
         let changed = self.catalog.get(relation).filter(|_| !any_of.contains(Privileges::SELECT));
         if let Some(view) = changed.filter(|it| it.is_materialized_view() && self.denial.is_none()) {

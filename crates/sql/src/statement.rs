@@ -215,6 +215,8 @@ pub struct ExplainStyle {
     pub costs: bool,
     pub rules: bool,
     pub is_json: bool,
+    /// Unset if the plan's constants may have been computed from rows that the user may not read.
+    pub expressions: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

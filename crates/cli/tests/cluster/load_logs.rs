@@ -214,3 +214,38 @@ async fn renames_do_not_carry_another_tables_rows_out_of_a_log() {
     session.run("ALTER TABLE ann.bill RENAME TO secret; ALTER TABLE ann.secret RENAME TO open").await;
     assert_eq!(session.rows("SELECT rawdata FROM ann.open_errors").await, ["bad"]);
 }
+
+#[tokio::test]
+async fn a_load_runs_no_code_of_a_file_log_that_another_role_has_planted() {
+    let (cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a\n");
+    write(&folder, "b.csv", "2,b\n");
+    session.run("CREATE ROLE ann; CREATE SCHEMA hers AUTHORIZATION ann; GRANT INSERT ON t TO ann").await;
+    session.run("CREATE SEQUENCE guarded").await;
+    let ann = cluster.connect().await;
+    ann.run(
+        "SET SESSION AUTHORIZATION ann;
+        CREATE TABLE hers.loaded (host text, filename text, relname text, bytes bigint, modified_ns bigint,
+            loaded_at timestamptz, bait bigint DEFAULT setval('guarded', 666));
+        INSERT INTO hers.loaded VALUES ('', 'old.csv', 'public.t', 1, 1, now(), 0)",
+    )
+    .await;
+    let load = async |file: &str| {
+        let loaded = session.execute(&format!("COPY t FROM '{file}' (FORMAT csv, FILE_LOG loaded)"), &[]).await;
+        loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    assert_eq!(load("a.csv").await, Err("55000".to_owned()));
+    ann.run("ALTER TABLE hers.loaded ALTER bait DROP DEFAULT").await;
+    assert_eq!(load("a.csv").await, Ok(1));
+
+    // The code arrives once the log has been chosen.
+    ann.run("BEGIN; ALTER TABLE hers.loaded ALTER bait SET DEFAULT setval('guarded', 666)").await;
+    let watcher = cluster.connect().await;
+    let commit = async {
+        let waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        testbed::eventually("the load waits", async || (watcher.value(waiters).await == "1").then_some(())).await;
+        ann.run("COMMIT").await;
+    };
+    assert_eq!(tokio::join!(load("b.csv"), commit).0, Err("40001".to_owned()));
+    assert_eq!(session.value("SELECT last_value FROM guarded").await, "1");
+}

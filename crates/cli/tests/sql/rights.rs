@@ -1,6 +1,6 @@
 //! What a role may do where several sessions, or Greenplum's statements, are involved.
 
-use testbed::{Cluster, Postgres, Session, Wire, difference};
+use testbed::{Cluster, Postgres, Session, Wire, difference, eventually};
 
 use crate::LEDGERLINE;
 
@@ -20,23 +20,41 @@ async fn state_of(session: &Session, sql: &str) -> String {
 
 #[tokio::test]
 async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
-    const GRANTS: [&str; 14] = [
-        "TRIGGER ON t",
-        "SELECT ON t",
-        "INSERT ON t",
-        "UPDATE ON t",
-        "DELETE ON t",
-        "TRUNCATE ON t",
-        "SELECT, INSERT, UPDATE ON t",
-        "ALL ON t",
-        "ALL ON part",
-        "SELECT ON v, m",
-        "USAGE ON s",
-        "UPDATE ON s",
-        "EXECUTE ON FUNCTION f",
-        "CREATE ON SCHEMA public",
+    const GRANTS: &[&str] = &[
+        "GRANT TRIGGER ON t TO ann",
+        "GRANT SELECT ON t TO ann",
+        "GRANT INSERT ON t TO ann",
+        "GRANT UPDATE ON t TO ann",
+        "GRANT DELETE ON t TO ann",
+        "GRANT TRUNCATE ON t TO ann",
+        "GRANT SELECT, INSERT, UPDATE ON t TO ann",
+        "GRANT ALL ON t TO ann",
+        "GRANT ALL ON part TO ann",
+        "GRANT SELECT ON v, m TO ann",
+        "GRANT USAGE ON s TO ann",
+        "GRANT UPDATE ON s TO ann",
+        "GRANT EXECUTE ON FUNCTION f TO ann",
+        "GRANT CREATE ON SCHEMA public TO ann",
+        "GRANT REFERENCES ON t TO ann",
+        "GRANT SELECT, UPDATE ON t TO ann",
+        "GRANT SELECT ON s TO ann",
+        "GRANT EXECUTE ON PROCEDURE p TO ann",
+        "GRANT USAGE ON SCHEMA closed TO ann",
+        "GRANT CREATE ON SCHEMA closed TO ann",
+        "GRANT keeper TO ann",
+        "GRANT pg_read_all_data TO ann",
+        "GRANT pg_write_all_data TO ann",
+        "GRANT pg_monitor TO ann",
+        "GRANT SELECT ON t TO PUBLIC",
+        "GRANT keeper TO ann WITH ADMIN OPTION; GRANT ALL ON SCHEMA public, closed TO keeper",
+        "GRANT keeper TO ann; ALTER ROLE ann NOINHERIT",
+        "GRANT keeper TO ann; ALTER SCHEMA closed OWNER TO ann",
+        "ALTER SCHEMA closed OWNER TO ann",
+        "ALTER ROLE ann CREATEROLE",
+        "DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO ann', current_database()); END $$",
+        "DO $$ BEGIN EXECUTE format('REVOKE TEMPORARY ON DATABASE %I FROM PUBLIC', current_database()); END $$",
     ];
-    const STATEMENTS: [&str; 30] = [
+    const STATEMENTS: &[&str] = &[
         "TABLE t",
         "TABLE part",
         "TABLE v",
@@ -67,6 +85,76 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "ALTER TABLE own ADD COLUMN c serial",
         "ALTER TABLE own RENAME TO made",
         "GRANT USAGE ON own TO PUBLIC",
+        "TABLE closed.c",
+        "SELECT 'closed.c'::regclass",
+        "SELECT last_value FROM s",
+        "SELECT last_value IS NULL FROM pg_sequences WHERE sequencename = 's'",
+        "SELECT * FROM t FOR SHARE",
+        "DECLARE c CURSOR FOR TABLE t",
+        "COPY part TO STDOUT",
+        "INSERT INTO t VALUES (1, 2) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES (1, 2) ON CONFLICT (id) DO NOTHING",
+        "INSERT INTO closed.c VALUES (1)",
+        "UPDATE own SET n = t.n FROM t",
+        "WITH gone AS (DELETE FROM t RETURNING 1) TABLE gone",
+        "MERGE INTO t USING (SELECT 1) u ON true WHEN MATCHED THEN DELETE",
+        "MERGE INTO t USING (SELECT 1) u ON false WHEN NOT MATCHED THEN INSERT VALUES (2, 2)",
+        "TRUNCATE part",
+        "LOCK t IN ACCESS SHARE MODE",
+        "LOCK t IN ROW EXCLUSIVE MODE",
+        "ANALYZE t",
+        "CALL p()",
+        "DO 'BEGIN PERFORM FROM t; END'",
+        "CREATE TABLE closed.made (n int)",
+        "CREATE TABLE made PARTITION OF t FOR VALUES FROM (10) TO (19)",
+        "CREATE MATERIALIZED VIEW made AS TABLE t",
+        "CREATE OR REPLACE VIEW v AS TABLE t",
+        "CREATE INDEX ON t (n)",
+        "CREATE SEQUENCE made",
+        "CREATE SCHEMA made",
+        "CREATE FUNCTION made() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE OR REPLACE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "ALTER TABLE own ADD FOREIGN KEY (n) REFERENCES t",
+        "ALTER TABLE own SET SCHEMA closed",
+        "ALTER TABLE own OWNER TO keeper",
+        "ALTER TABLE t OWNER TO ann",
+        "ALTER TABLE t DETACH PARTITION part",
+        "ALTER TABLE t ATTACH PARTITION own FOR VALUES FROM (10) TO (19)",
+        "ALTER VIEW v RENAME TO made",
+        "ALTER SEQUENCE s RESTART",
+        "ALTER FUNCTION f SECURITY DEFINER",
+        "ALTER FUNCTION f RENAME TO made",
+        "ALTER FUNCTION f SET SCHEMA closed",
+        "ALTER FUNCTION f OWNER TO ann",
+        "ALTER SCHEMA closed OWNER TO keeper",
+        "DROP TABLE part",
+        "DROP TABLE closed.c",
+        "DROP INDEX closed.i",
+        "DROP MATERIALIZED VIEW m",
+        "DROP SEQUENCE s",
+        "DROP FUNCTION f",
+        "DROP FUNCTION closed.g",
+        "DROP SCHEMA closed CASCADE",
+        "COMMENT ON TABLE t IS 'hers'",
+        "COMMENT ON FUNCTION f IS 'hers'",
+        "COMMENT ON SCHEMA closed IS 'hers'",
+        "COMMENT ON ROLE keeper IS 'hers'",
+        "GRANT SELECT ON t TO PUBLIC",
+        "REVOKE DELETE ON t FROM keeper",
+        "GRANT USAGE ON SCHEMA closed TO PUBLIC",
+        "GRANT keeper TO bob",
+        "GRANT ledgerline TO ann",
+        "ALTER DEFAULT PRIVILEGES FOR ROLE keeper GRANT SELECT ON TABLES TO ann",
+        "REASSIGN OWNED BY keeper TO ann",
+        "DROP OWNED BY keeper CASCADE",
+        "CREATE ROLE made",
+        "CREATE ROLE made SUPERUSER",
+        "ALTER ROLE ann SUPERUSER",
+        "ALTER ROLE ann CREATEROLE",
+        "ALTER ROLE bob PASSWORD 'hers'",
+        "ALTER ROLE bob RENAME TO made",
+        "ALTER ROLE ledgerline SET search_path = closed",
+        "DROP ROLE bob",
     ];
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
@@ -75,15 +163,20 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         let (expected, got) = tokio::join!(reference.query(sql), ours.query(sql));
         differences.extend(difference(sql, &expected, &got).map(|problem| format!("with {grant}, {sql}: {problem}")));
     };
-    let setup = "CREATE ROLE ann; CREATE SEQUENCE s;
+    let setup = "CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE keeper;
+        GRANT CREATE ON SCHEMA public TO keeper; CREATE SCHEMA closed AUTHORIZATION keeper; SET ROLE keeper;
+        CREATE TABLE closed.c (n int); CREATE INDEX i ON closed.c (n);
+        CREATE FUNCTION closed.g() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE SEQUENCE s;
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN END'; REVOKE ALL ON PROCEDURE p FROM PUBLIC;
         CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
         CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9); INSERT INTO t VALUES (1, 1);
         CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t;
         CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'; REVOKE ALL ON FUNCTION f FROM PUBLIC;
-        CREATE TABLE own AS SELECT 1 AS n; ALTER TABLE own OWNER TO ann";
+        RESET ROLE; REVOKE CREATE ON SCHEMA public FROM keeper;
+        CREATE TABLE own (id int NOT NULL, n int); INSERT INTO own VALUES (11, 1); ALTER TABLE own OWNER TO ann";
     compare("nothing", setup).await;
     for grant in GRANTS {
-        compare(grant, &format!("BEGIN; GRANT {grant} TO ann; SET LOCAL ROLE ann; SAVEPOINT before")).await;
+        compare(grant, &format!("BEGIN; {grant}; SET LOCAL ROLE ann; SAVEPOINT before")).await;
         for statement in STATEMENTS {
             compare(grant, statement).await;
             compare(grant, "ROLLBACK TO before").await;
@@ -242,4 +335,76 @@ async fn pg_stats_leaves_out_the_temporary_tables_of_other_sessions() {
     let count = "SELECT count(*) FROM pg_stats WHERE tablename = 'notes'";
     assert_eq!(ann.value(count).await, "1");
     assert_eq!(admin.value(count).await, "0");
+}
+
+const ERROR_LOG: &str = "cmdtime timestamptz, relname text, filename text, linenum bigint, colname text, errcode text,
+    errmsg text, rawdata text";
+
+#[tokio::test]
+async fn a_table_that_takes_an_error_logs_name_during_a_rename_is_not_written_by_the_logs_owner() {
+    let (cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE SEQUENCE guarded; CREATE SCHEMA hers AUTHORIZATION ann").await;
+    admin.run(&format!("CREATE TABLE hers.t_errors ({ERROR_LOG}); GRANT INSERT ON hers.t_errors TO ann")).await;
+    ann.run("CREATE TABLE hers.t (n int)").await;
+    ann.run(&format!(
+        "BEGIN; DROP TABLE hers.t_errors;
+        CREATE TABLE hers.t_errors ({ERROR_LOG}); INSERT INTO hers.t_errors (relname) VALUES ('t');
+        ALTER TABLE hers.t_errors ADD CHECK (setval('guarded', 666) > 0) NOT VALID"
+    ))
+    .await;
+    let renamer = cluster.connect().await;
+    renamer.run("SET SESSION AUTHORIZATION ann").await;
+    let commit = async {
+        let waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("the rename waits for the log", async || (admin.value(waiters).await == "1").then_some(())).await;
+        ann.run("COMMIT").await;
+    };
+    let (renamed, ()) = tokio::join!(renamer.try_rows("ALTER TABLE hers.t RENAME TO u"), commit);
+    assert_eq!(admin.value("SELECT last_value FROM guarded").await, "1");
+    assert_eq!(testbed::sqlstate(&renamed.unwrap_err()), Some("40001"));
+    assert_eq!(renamer.value("SELECT current_user").await, "ann");
+}
+
+#[tokio::test]
+async fn what_only_has_an_error_logs_name_runs_no_code_in_anothers_session() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE TABLE staff AS SELECT 987654 AS salary; CREATE TABLE loaded (n int)").await;
+    ann.run(&format!(
+        "CREATE SEQUENCE loot; CREATE FUNCTION salary() RETURNS int LANGUAGE sql AS 'TABLE staff';
+        CREATE VIEW loaded_errors AS SELECT 'loaded' AS relname, setval('loot', salary());
+        CREATE TABLE t (n int); CREATE TABLE t_errors ({ERROR_LOG}) PARTITION BY LIST (relname);
+        CREATE TABLE part PARTITION OF t_errors DEFAULT; INSERT INTO t_errors (relname) VALUES ('t');
+        ALTER TABLE part ADD CHECK (setval('loot', 666) > 0) NOT VALID"
+    ))
+    .await;
+    admin.run("ALTER TABLE t RENAME TO u").await;
+    assert_eq!(ann.value("SELECT last_value FROM loot").await, "1");
+    let read = admin.try_rows("SELECT * FROM gp_read_error_log('loaded')").await;
+    assert_eq!(ann.value("SELECT last_value FROM loot").await, "1");
+    assert_eq!(testbed::sqlstate(&read.unwrap_err()), Some("42809"));
+}
+
+#[tokio::test]
+async fn explain_does_not_print_what_a_function_made_of_a_hidden_value() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE staff AS SELECT 987654 AS salary; CREATE TABLE t AS SELECT 1 AS n;
+            CREATE FUNCTION same(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            CREATE FUNCTION fails(int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE '%', $1; END $$;
+            CREATE FUNCTION inlined(int) RETURNS int STABLE LANGUAGE sql AS 'SELECT same($1)';
+            CREATE VIEW direct AS SELECT n FROM t WHERE n < same((TABLE staff));
+            CREATE VIEW nested AS SELECT n FROM t WHERE n < same(inlined((TABLE staff)));
+            CREATE VIEW failing AS SELECT CASE WHEN n > 1 THEN fails((TABLE staff)) END FROM t;
+            CREATE VIEW plain AS SELECT n FROM t WHERE n < same(77); GRANT SELECT ON direct, nested, failing, plain TO ann",
+        )
+        .await;
+    for view in ["direct", "nested", "failing"] {
+        for options in ["COSTS OFF", "ANALYZE", "FORMAT JSON"] {
+            let plan = ann.rows(&format!("EXPLAIN ({options}) TABLE {view}")).await.concat();
+            assert!(plan.contains("Scan on t") && !plan.contains("987654"), "{view}: {plan}");
+        }
+    }
+    assert!(ann.rows("EXPLAIN TABLE plain").await.concat().contains("t.n < 77"));
+    assert!(admin.rows("EXPLAIN TABLE direct").await.concat().contains("t.n < 987654"));
 }

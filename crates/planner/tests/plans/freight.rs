@@ -73,7 +73,11 @@ impl Freight {
     /// EXPLAIN without costs, and without the lines that only list what is computed.
     pub fn explain(&self, sql: &str) -> String {
         let planned = self.plan(sql).unwrap_or_else(|error| panic!("{sql}: {error:?}"));
-        let mut lines = explain(&planned, std::env::var_os("SHOW_COSTS").is_some(), None);
+        let mut lines = explain(
+            &planned,
+            planner::Shown { costs: std::env::var_os("SHOW_COSTS").is_some(), expressions: true },
+            None,
+        );
         lines.retain(|line| !line.trim_start().starts_with("Computes:"));
         lines.join("\n")
     }

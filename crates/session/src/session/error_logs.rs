@@ -3,6 +3,8 @@
 //! A log is found by its table's name, and names that table in each row. So the statement that changes the name changes
 //! the log too, in the same transaction and with ordinary SQL.
 
+use std::sync::Arc;
+
 use model::catalog::{Catalog, CatalogChange, External, Privileges, QualifiedName, Relation, Table};
 use model::{ObjectId, Result};
 use plan::RejectLog;
@@ -44,11 +46,11 @@ fn usual_log_name(table: &QualifiedName) -> QualifiedName {
     table.sibling(&format!("{}_errors", table.name))
 }
 
-/// A log has no constraint, so writing to it runs nobody's function.
-fn as_log(relation: &Relation) -> Option<&Table> {
+/// A log has no constraint, and no partition that could have one, so writing to it runs nobody's function.
+fn as_log(relation: &Relation) -> Option<&Arc<Table>> {
     let Relation::Table(table) = relation else { return None };
     let has_the_columns = table.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
-    let is_stored = table.external.is_none() && table.materialized.is_none();
+    let is_stored = table.external.is_none() && table.materialized.is_none() && !table.partitioning.is_declared();
     (has_the_columns && is_stored && table.constraints().next().is_none()).then_some(table)
 }
 
@@ -69,12 +71,14 @@ impl Session {
             };
             // Whoever may add rows under any name may also change a name. The rest is done by the right of the owner.
             let may_insert = |log: &Table| catalog.privileges(self.current_role(), log.id).contains(Privileges::INSERT);
-            let follows = |log: &&Table| renamed.owns_log || log.log_of == Some(renamed.table) || may_insert(log);
+            let follows = |log: &&Arc<Table>| renamed.owns_log || log.log_of == Some(renamed.table) || may_insert(log);
             let Some(log) = log.and_then(as_log).filter(follows) else { continue };
             let Some(owner) = catalog.access(log.id).and_then(|it| catalog.roles().get(it.owner)) else { continue };
             let statements = renamed.statements(log, &catalog);
             let may_mix_rows = may_insert(log) || renamed.old.name == renamed.new.name;
-            let overridden = self.settings_to_change().override_with(&[], Some(owner));
+            let destination = catalog.find(&usual_log_name(&renamed.new)).and_then(as_log);
+            let logs = std::iter::once(log).chain(destination).cloned().collect();
+            let frame = self.enter_logs(logs, Some(owner)).await?;
             let outcome = async {
                 // Another table's rows of that name would go along with the next rename, to where this role may read them.
                 if !may_mix_rows && !statements.is_empty() && self.logs_rows_of(log, &renamed.new.name, client).await? {
@@ -86,7 +90,7 @@ impl Session {
                 Ok(())
             };
             let outcome: Result<()> = outcome.await;
-            self.settings.restore(overridden);
+            self.leave(frame);
             outcome?;
         }
         Ok(())

@@ -180,6 +180,7 @@ impl Session {
         // Those that were held when the view was taken.
         let mut locked: Option<HashSet<_>> = None;
         loop {
+            self.routines.scope.check_logs_are_the_same(&view.catalog)?;
             self.portal_names = portal_names;
             let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
             portal_names = self.portal_names.take();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use dispatch::{Delivery, Field, Fields, ReadView, Rows};
 use model::{Result, Rule, RuleSet, SqlError, Type};
 use plan::logical::{Logical, Query};
-use planner::{NodeActuals, Planned};
+use planner::{NodeActuals, Planned, Shown};
 use serde_json::json;
 use sql::{ExplainStyle, Statement, Write};
 
@@ -77,8 +77,9 @@ impl Session {
 
 fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duration)>, style: ExplainStyle) -> Outcome {
     let (actuals, milliseconds) = run.map(|(actuals, elapsed)| (actuals, elapsed.as_micros() as f64 / 1e3)).unzip();
+    let shown = Shown { costs: style.costs, expressions: style.expressions };
     let lines = if style.is_json {
-        let mut query = json!({ "Plan": planner::explain_as_json(planned, style.costs, actuals) });
+        let mut query = json!({ "Plan": planner::explain_as_json(planned, shown, actuals) });
         if style.rules {
             query["Rules"] = json!(fired.to_string());
         }
@@ -87,7 +88,7 @@ fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duratio
         }
         vec![format!("{:#}", json!([query]))]
     } else {
-        let mut lines = planner::explain(planned, style.costs, actuals);
+        let mut lines = planner::explain(planned, shown, actuals);
         lines.extend(style.rules.then(|| format!("Rules: {fired}")));
         lines.extend(milliseconds.map(|milliseconds| format!("Execution Time: {milliseconds:.3} ms")));
         lines

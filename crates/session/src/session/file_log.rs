@@ -7,10 +7,11 @@
 //! looking. So however often the load is run, and even twice at once, each file is loaded exactly once.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
-use model::catalog::{Catalog, Privileges, QualifiedName, Relation};
+use model::catalog::{Catalog, Privileges, QualifiedName, Relation, Table};
 use model::config::ClusterConfig;
 use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
@@ -37,6 +38,14 @@ pub(super) struct Entry {
     pub modified_ns: i128,
 }
 
+/// The log of a load.
+struct Log {
+    /// Its whole name, as SQL.
+    name: String,
+    /// Set if it is another role's, and neither the statement nor the search path leads to it.
+    strangers: Option<Arc<Table>>,
+}
+
 impl Session {
     /// Only the commits are beyond the reach of a cancel or a timeout. Those that have been made stay made.
     pub(super) async fn load_with_file_log(
@@ -53,13 +62,20 @@ impl Session {
             let message = "COPY with FILE_LOG cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        let (rounds, log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
+        let (rounds, Log { name: log, strangers }) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
         self.commit().await?;
         let mut rows = 0;
         let mut skipped = 0;
         for files in rounds {
             let listed = files.len();
-            let (files, loaded) = self.guard().run(self.load_round(copy, &log, files, client)).await?;
+            let frame = self.enter_logs(strangers.iter().cloned().collect(), None).await?;
+            let outcome = self.guard().run(self.load_round(copy, &log, files, client)).await;
+            let outcome = match outcome {
+                Ok(counts) => self.adopt_assignments().await.map(|()| counts),
+                Err(error) => Err(error),
+            };
+            self.leave(frame);
+            let (files, loaded) = outcome?;
             self.commit().await?;
             rows += loaded;
             skipped += listed - files;
@@ -71,32 +87,30 @@ impl Session {
         Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
     }
 
-    /// Lists the files, and finds the log or creates it. Returns the rounds, and the log's whole name as SQL.
+    /// Lists the files, and finds the log or creates it. Returns the rounds and the log.
     async fn plan_rounds(
         &mut self,
         copy: &Parsed,
         log: &str,
         client: &mut impl CopySource,
-    ) -> Result<(Vec<Vec<LoadFile>>, String)> {
+    ) -> Result<(Vec<Vec<LoadFile>>, Log)> {
         let (write, view) = self.resolve_load(copy).await?;
         let catalog = view.catalog.clone();
         let search_path = self.search_path_at(&view);
         let round_bytes = self.settings.load_round_bytes() * u64::from(write.table.segments) * FILE_ROUND_FACTOR;
         let rounds = self.dispatch(write.query, view).rounds_of_files(round_bytes).await?;
-        let (log, exists) = if log.contains('.') {
-            (log.split('.').map(expr::quote_identifier).join("."), false)
+        let name = if log.contains('.') {
+            log.split('.').map(expr::quote_identifier).join(".")
+        } else if let Some(found) = self.find_file_log(log, &write.table.name, &catalog, &search_path, client).await? {
+            return Ok((rounds, found));
         } else {
-            let found = self.find_file_log(log, &write.table.name, &catalog, &search_path, client).await?;
-            let new = || self.place_file_log(log, &write.table.name, &catalog, &search_path);
-            (found.as_ref().map_or_else(new, quoted), found.is_some())
+            self.place_file_log(log, &write.table.name, &catalog, &search_path)
         };
-        if !exists {
-            let notices = self.notices.len();
-            self.run_sql(&format!("CREATE TABLE IF NOT EXISTS {log} ({COLUMNS}) DISTRIBUTED BY (filename)"), client)
-                .await?;
-            self.notices.truncate(notices);
-        }
-        Ok((rounds, log))
+        let notices = self.notices.len();
+        let create = format!("CREATE TABLE IF NOT EXISTS {name} ({COLUMNS}) DISTRIBUTED BY (filename)");
+        self.run_sql(&create, client).await?;
+        self.notices.truncate(notices);
+        Ok((rounds, Log { name, strangers: None }))
     }
 
     /// The log that a name without a schema means. The search path may differ from one run to the next, so a log of that
@@ -108,7 +122,7 @@ impl Session {
         catalog: &Catalog,
         search_path: &[String],
         client: &mut impl CopySource,
-    ) -> Result<Option<QualifiedName>> {
+    ) -> Result<Option<Log>> {
         let named_in = |schema: &String| catalog.find(&QualifiedName { schema: schema.clone(), name: name.to_owned() });
         let visible = std::iter::once(&self.temp_schema).chain(search_path).find_map(named_in);
         let usual: Vec<_> = search_path.iter().chain([&table.schema]).filter_map(named_in).collect();
@@ -129,14 +143,18 @@ impl Session {
             // The visible log may have been emptied on purpose, and the other be only a copy of it.
             let is_doubtful =
                 visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id());
-            if is_doubtful || !may_read_file_log(loader, log, catalog) {
+            // Whoever may insert into the table could have planted a log, to have the loader run her defaults and checks.
+            let is_on_path = visible.is_some_and(|it| it.id() == log.id()) || search_path.contains(&log.name().schema);
+            let strangers = log.as_table().filter(|_| !is_on_path && !is_owned_alike(log, loader, table, catalog));
+            let runs_strangers_code = strangers.is_some_and(|log| may_run_code(log));
+            if is_doubtful || runs_strangers_code || !may_read_file_log(loader, log, catalog) {
                 let message = format!("this table's files are in another log of that name, {}", quoted(log.name()));
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                     .hint("Name the log with its schema."));
             }
-            return Ok(Some(log.name().clone()));
+            return Ok(Some(Log { name: quoted(log.name()), strangers: strangers.cloned() }));
         }
-        Ok(visible.map(|log| log.name().clone()))
+        Ok(visible.map(|log| Log { name: quoted(log.name()), strangers: None }))
     }
 
     /// A log that the loader may not read is asked by the right of its owner.
@@ -154,9 +172,9 @@ impl Session {
         let other = catalog.roles().get(reader).filter(|_| reader != self.current_role());
         let relname = literal(&format!("{}.{}", table.schema, table.name));
         let query = format!("SELECT 1 FROM {} WHERE relname = {relname} LIMIT 1", quoted(log.name()));
-        let overridden = self.settings_to_change().override_with(&[], other.map(AsRef::as_ref));
+        let frame = self.enter_logs(log.as_table().into_iter().cloned().collect(), other.map(AsRef::as_ref)).await?;
         let outcome = self.run_sql(&query, client).await;
-        self.settings.restore(overridden);
+        self.leave(frame);
         let Outcome::Rows(mut rows, _) = outcome? else { return Ok(false) };
         Ok(rows.next(1).await?.is_some())
     }
@@ -291,6 +309,18 @@ fn may_trust_file_log(log: &Relation, table: &QualifiedName, catalog: &Catalog) 
     let owner = catalog.access(log.id()).map(|access| access.owner);
     let may_load = |(owner, table): (_, &Relation)| catalog.privileges(owner, table.id()).contains(Privileges::INSERT);
     owner.zip(catalog.find(table)).is_some_and(may_load)
+}
+
+/// Whether the log is the loader's own, or that of a role whose code the load may run anyway.
+fn is_owned_alike(log: &Relation, loader: RoleId, table: &QualifiedName, catalog: &Catalog) -> bool {
+    let Some(owner) = catalog.access(log.id()).map(|access| access.owner) else { return false };
+    owner == loader || catalog.find(table).is_some_and(|table| catalog.owns(owner, table.id()))
+}
+
+/// Whether inserting a row may evaluate an expression that is stored with the table, or with one of its partitions.
+fn may_run_code(table: &Table) -> bool {
+    let has_default = table.columns.iter().any(|column| column.default.is_some());
+    has_default || !table.checks.is_empty() || table.partitioning.is_declared()
 }
 
 impl Entry {

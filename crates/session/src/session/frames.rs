@@ -1,13 +1,15 @@
 //! Runs a part of a statement as another role, or with other settings.
 //!
-//! A function, a REFRESH and the validation of a check each run in a *frame*. Whatever asks who is running, be it the
-//! binder, a built-in function, a system view or a sequence, asks the session's settings, and a frame changes those.
-//! A frame that is abandoned is undone by [`Session::fail`] and the rollback that must follow.
+//! A function, a REFRESH, the validation of a check and the upkeep of a log each run in a *frame*. Whatever asks who is
+//! running, be it the binder, a built-in function, a system view or a sequence, asks the session's settings, and a frame
+//! changes those. A frame that is abandoned is undone by [`Session::fail`] and the rollback that must follow.
 //!
 //! Invariant: `set_config` takes effect in the frame in which its query began, and never in another.
 
+use std::sync::Arc;
+
 use dispatch::ReadView;
-use model::catalog::{Catalog, Role, changed_meanwhile};
+use model::catalog::{Catalog, Role, Table, changed_meanwhile};
 use model::{Result, RoleId, SqlError};
 use plan::logical::Recent;
 use sql::{Parsed, Statement, Validation};
@@ -71,6 +73,14 @@ impl Session {
             Undo::Overrides(overridden) => self.settings.restore(overridden),
             Undo::Everything(settings) => self.settings = *settings,
         }
+    }
+
+    /// Begins SQL that the session has written for these logs, which runs as `role` if that is given. The caller has
+    /// seen that it would run none of their code, and it fails with 40001 if their names come to mean anything else.
+    pub(super) async fn enter_logs(&mut self, logs: Vec<Arc<Table>>, role: Option<&Role>) -> Result<Frame> {
+        let mut scope = self.routines.scope.clone();
+        scope.logs = logs;
+        self.enter_function(scope, &[], role).await
     }
 
     /// Binds and runs a statement that fills a materialized view.

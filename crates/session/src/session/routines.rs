@@ -12,7 +12,7 @@ use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
-use model::catalog::{Catalog, CatalogChange, Routine, Volatility};
+use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
 use model::{Batch, ObjectId, Result, SqlError, SqlState, Type, Value};
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
@@ -53,11 +53,22 @@ pub(super) struct Scope {
     pub has_owners_rights: bool,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
     pub is_restricted: bool,
+    /// The logs that the session's own SQL is about to name, as they were when it chose to trust them.
+    pub logs: Vec<Arc<Table>>,
 }
 
 impl Scope {
     pub fn restricted(&self) -> Scope {
         Scope { may_end_transaction: false, has_owners_rights: true, is_restricted: true, ..self.clone() }
+    }
+
+    /// Whoever owns a log or its schema could meanwhile have put code of her own behind its name.
+    pub fn check_logs_are_the_same(&self, catalog: &Catalog) -> Result<()> {
+        let is_the_same = |log: &Arc<Table>| {
+            let now = catalog.find(&log.name).and_then(Relation::as_table);
+            now.is_some_and(|now| now.id == log.id && now.columns == log.columns && now.checks == log.checks)
+        };
+        if self.logs.iter().all(is_the_same) { Ok(()) } else { Err(changed_meanwhile()) }
     }
 }
 

@@ -4,7 +4,7 @@
 //! only to a role that the giver could become anyway, and only under its lock: otherwise the old owner could replace
 //! a view's text in a transaction that commits after the view has changed hands.
 
-use model::catalog::{DATABASE, Privileges, Relation};
+use model::catalog::{DATABASE, ObjectClass, Privileges, Relation};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::grants::Edit;
@@ -57,7 +57,18 @@ impl Binder<'_> {
         }
         let owned: Vec<_> =
             self.catalog.accesses().filter(|(_, access)| from.contains(&access.owner)).map(|(id, _)| id).collect();
-        owned.into_iter().try_for_each(|object| self.give(object, to))
+        for object in owned {
+            // As in PostgreSQL, a schema or a routine needs what ALTER ... OWNER TO does, and a relation does not.
+            if !self.is_superuser() && !self.is_owned_by(object, &[to]) {
+                if let Some(routine) = self.catalog.routine(object) {
+                    self.require_on_schema(to, &routine.name.schema, Privileges::CREATE)?;
+                } else if self.catalog.access(object).is_some_and(|access| access.class == ObjectClass::Schema) {
+                    self.require(DATABASE, Privileges::CREATE)?;
+                }
+            }
+            self.give(object, to)?;
+        }
+        Ok(())
     }
 
     pub(super) fn drop_owned(&mut self, roles: &[RoleName], cascade: bool) -> Result<()> {

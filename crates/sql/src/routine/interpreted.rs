@@ -219,6 +219,7 @@ impl Binder<'_> {
         if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
+        self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
         if call.is_made_once {
             return self.next_result(call);
         }

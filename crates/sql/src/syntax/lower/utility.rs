@@ -16,7 +16,7 @@ use crate::syntax::syntax_error;
 impl Lowering<'_> {
     pub(super) fn explain(&mut self, explain: &raw::ExplainStmt) -> Result<Command> {
         let mut analyze = false;
-        let mut style = ExplainStyle { costs: true, rules: false, is_json: false };
+        let mut style = ExplainStyle { costs: true, rules: false, is_json: false, expressions: true };
         for (name, value) in option_values(&explain.options)? {
             match (name.as_str(), &value) {
                 ("analyze", _) => analyze = value.boolean(&name)?,
