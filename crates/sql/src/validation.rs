@@ -40,6 +40,8 @@ impl Binder<'_> {
     }
 
     /// That `rows` pass a check which belongs to the table or partition `holder`.
+    ///
+    /// It never runs with rights that the user lacks, since the user chooses the search path of its functions.
     pub fn validation(
         &self,
         rows: &Arc<Table>,
@@ -49,7 +51,8 @@ impl Binder<'_> {
     ) -> Validation {
         let before = self.environment.catalog();
         let was_there = before.get(holder).is_some_and(|holder| holder.checks().iter().any(|old| old.id == check.id));
-        let role = before.access(holder).filter(|_| was_there).map_or(self.user(), |access| access.owner);
+        let is_owners = was_there && before.owns(self.user(), holder);
+        let role = before.access(holder).filter(|_| is_owners).map_or(self.user(), |access| access.owner);
         Validation { role, rows: rows.clone(), checked: checked.clone(), check: check.clone() }
     }
 }

@@ -50,6 +50,8 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "GRANT keeper TO ann; ALTER ROLE ann NOINHERIT",
         "GRANT keeper TO ann; ALTER SCHEMA closed OWNER TO ann",
         "ALTER SCHEMA closed OWNER TO ann",
+        "ALTER TABLE t OWNER TO ann",
+        "ALTER TABLE part OWNER TO ann",
         "ALTER ROLE ann CREATEROLE",
         "DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO ann', current_database()); END $$",
         "DO $$ BEGIN EXECUTE format('REVOKE TEMPORARY ON DATABASE %I FROM PUBLIC', current_database()); END $$",
@@ -73,6 +75,11 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "LOCK t",
         "REFRESH MATERIALIZED VIEW m",
         "ALTER TABLE t ADD COLUMN c int",
+        "ALTER TABLE t ADD CHECK (n > 0)",
+        "ALTER TABLE t ALTER n SET DEFAULT 1",
+        "ALTER TABLE ONLY t ALTER n SET DEFAULT 1",
+        "ALTER TABLE t ALTER n SET NOT NULL",
+        "ALTER TABLE t RENAME n TO c",
         "DROP VIEW v",
         "SELECT nextval('s') > 0",
         "SELECT setval('s', 5)",
@@ -407,4 +414,32 @@ async fn explain_does_not_print_what_a_function_made_of_a_hidden_value() {
     }
     assert!(ann.rows("EXPLAIN TABLE plain").await.concat().contains("t.n < 77"));
     assert!(admin.rows("EXPLAIN TABLE direct").await.concat().contains("t.n < 987654"));
+}
+
+#[tokio::test]
+async fn owning_a_part_of_a_partitioned_table_lends_no_rights_of_the_other_parts_owners() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run(
+        "CREATE FUNCTION is_hers(bigint) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_user = 'ann'; END $$;
+        CREATE TABLE t (id int, n int) PARTITION BY RANGE (id);
+        CREATE TABLE bait (id int, n int CHECK (is_hers(n))); INSERT INTO bait VALUES (1, 1);
+        CREATE TABLE branch (id int, n int) PARTITION BY RANGE (id); CREATE TABLE leaf AS SELECT 1 AS id, 1 AS n",
+    )
+    .await;
+    admin
+        .run(
+            "CREATE TABLE his PARTITION OF t FOR VALUES FROM (0) TO (10);
+            CREATE TABLE his_branch PARTITION OF t FOR VALUES FROM (10) TO (20) PARTITION BY RANGE (id);
+            CREATE TABLE root (id int, n int CHECK (is_hers(n))) PARTITION BY RANGE (id);
+            ALTER TABLE root ATTACH PARTITION branch FOR VALUES FROM (0) TO (10)",
+        )
+        .await;
+    for statement in [
+        "ALTER TABLE t EXCHANGE PARTITION FOR (1) WITH TABLE bait",
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t ALTER PARTITION FOR (10) ADD PARTITION more START (10) END (15)",
+    ] {
+        assert_eq!(state_of(&ann, statement).await, "42501", "{statement}");
+    }
+    ann.run("ALTER TABLE branch ATTACH PARTITION leaf FOR VALUES FROM (0) TO (10)").await;
 }

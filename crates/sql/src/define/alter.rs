@@ -18,7 +18,7 @@ use crate::binder::Binder;
 use crate::column_names::{column_position, no_such_column};
 use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
-use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, SequenceClauses, ast, syntax_error};
+use crate::syntax::{Alteration, ColumnDefinition, ConstraintRule, ObjectKind, SequenceClauses, ast, syntax_error};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
     SqlError::new(
@@ -30,6 +30,18 @@ fn column_exists(table: &Table, name: &str) -> SqlError {
 fn keeps_the_columns(action: &Alteration) -> bool {
     use Alteration::{ClusterOn, Owner, Redistribute, Rename, RenameColumn, SetSchema};
     matches!(action, Rename(_) | SetSchema(_) | Owner(_) | RenameColumn { .. } | ClusterOn(_) | Redistribute { .. })
+}
+
+/// Whether PostgreSQL carries out the action on each partition too, and so only for one who owns them all.
+fn alters_partitions(action: &Alteration) -> bool {
+    use Alteration::{
+        AddColumn, AddConstraint, DropColumn, DropNotNull, RenameColumn, SetDefault, SetNotNull, SetType,
+    };
+    match action {
+        AddConstraint(constraint) => matches!(constraint.rule, ConstraintRule::Check { .. }),
+        AddColumn { .. } | DropColumn { .. } | RenameColumn { .. } | SetType { .. } | SetDefault { .. } => true,
+        other => matches!(other, SetNotNull(_) | DropNotNull(_)),
+    }
 }
 
 /// As in PostgreSQL, the actions of one statement are carried out by their kinds, wherever they stand.
@@ -109,6 +121,8 @@ impl Binder<'_> {
                 let mut rows = RowChanges::default();
                 if only {
                     actions.iter().try_for_each(|action| self.check_may_leave_partitions(old, action))?;
+                } else if actions.iter().any(alters_partitions) {
+                    self.catalog.descendants(old.id).into_iter().try_for_each(|id| self.require_owner(id))?;
                 }
                 self.alter_in_passes(&mut table, actions, &mut rows)?;
                 self.check_external(&table)?;

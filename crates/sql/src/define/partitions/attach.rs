@@ -115,6 +115,8 @@ impl Binder<'_> {
         name: &[String],
         edit: &mut Edit,
     ) -> Result<()> {
+        // Its owner answers for its checks.
+        self.require_owner(id)?;
         let incoming = self.incoming(parent, name, id)?;
         let table = &incoming.table;
         let all = &parent.root.partitioning;

@@ -134,6 +134,7 @@ impl Binder<'_> {
         let mut parent = self.parent(id)?;
         for selector in path {
             let child = self.select_partition(&parent, selector)?;
+            self.require_owner(child)?;
             parent = self.parent(child)?;
         }
         let mut edit = parent.edit();
