@@ -157,7 +157,8 @@ impl Binder<'_> {
             new.generation = self.environment.fresh_id();
         } else if is_unused && !was_continued {
             new.options.check_bounds("RESTART", new.first)?;
-        } else if was_continued || narrows || has_new_counter {
+        } else if (was_continued || narrows || has_new_counter) && version::allows(FormatVersion::V3) {
+            // A leader of an earlier version would go on giving out the old counter's values meanwhile.
             new.generation = self.environment.fresh_id();
             self.continued_sequences.push(Arc::new(new.clone()));
         }
