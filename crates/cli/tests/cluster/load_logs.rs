@@ -249,3 +249,22 @@ async fn a_load_runs_no_code_of_a_file_log_that_another_role_has_planted() {
     assert_eq!(tokio::join!(load("b.csv"), commit).0, Err("40001".to_owned()));
     assert_eq!(session.value("SELECT last_value FROM guarded").await, "1");
 }
+
+#[tokio::test]
+async fn a_load_runs_no_code_of_a_file_log_that_is_hidden_behind_the_loaders_own() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a\n");
+    let columns = "host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz";
+    session
+        .run(&format!(
+            "CREATE ROLE ann; GRANT ALL ON SCHEMA public TO ann; GRANT INSERT ON t TO ann; CREATE SEQUENCE guarded;
+            CREATE SCHEMA his; CREATE TABLE his.loaded ({columns}); SET ROLE ann;
+            CREATE TABLE loaded ({columns}, bait bigint DEFAULT setval('guarded', 666));
+            INSERT INTO loaded VALUES ('', 'old.csv', 'public.t', 1, 1, now(), 0);
+            RESET ROLE; SET search_path = his, public"
+        ))
+        .await;
+    let loaded = session.execute("COPY t FROM 'a.csv' (FORMAT csv, FILE_LOG loaded)", &[]).await;
+    assert_eq!(session.value("SELECT last_value FROM guarded").await, "1");
+    assert_eq!(testbed::sqlstate(&loaded.unwrap_err()), Some("55000"));
+}

@@ -43,7 +43,7 @@ pub(super) struct Entry {
 struct Log {
     /// Its whole name, as SQL.
     name: String,
-    /// Set if it is another role's, and neither the statement nor the search path leads to it.
+    /// Set if it is another role's, and is not the table that its name means in any other statement.
     strangers: Option<Arc<Table>>,
 }
 
@@ -145,8 +145,8 @@ impl Session {
             let is_doubtful =
                 visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id());
             // Whoever may insert into the table could have planted a log, to have the loader run her defaults and checks.
-            let is_on_path = visible.is_some_and(|it| it.id() == log.id()) || search_path.contains(&log.name().schema);
-            let strangers = log.as_table().filter(|_| !is_on_path && !is_owned_alike(log, loader, table, catalog));
+            let is_visible = visible.is_some_and(|it| it.id() == log.id());
+            let strangers = log.as_table().filter(|_| !is_visible && !is_owned_alike(log, loader, table, catalog));
             let runs_strangers_code = strangers.is_some_and(|log| may_run_code(log));
             if is_doubtful || runs_strangers_code || !may_read_file_log(loader, log, catalog) {
                 let message = format!("this table's files are in another log of that name, {}", quoted(log.name()));
