@@ -142,8 +142,8 @@ impl Snapshot {
         self.catalog.roles().has_privileges_of(self.asker.role, role)
     }
 
-    pub(crate) fn require_superuser(&self, relation: &str) -> Result<()> {
-        if self.catalog.roles().is_superuser(self.asker.role) {
+    pub(crate) fn require_may_read_all(&self, relation: &str) -> Result<()> {
+        if self.acts_as(RoleId::READ_ALL_DATA) {
             return Ok(());
         }
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for table {relation}")))

@@ -65,7 +65,9 @@ impl<'a> Question<'a> {
         let is_granted_on_system = |word: &str| {
             Privileges::named(word.trim()).is_some_and(|named| snapshot.privileges(object).contains(named))
         };
-        let is_system = snapshot.catalog.access(object).is_none() && object != super::roles::PG_AUTHID.heading.id;
+        let is_closed = object == super::roles::PG_AUTHID.heading.id
+            && !snapshot.catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_DATA);
+        let is_system = snapshot.catalog.access(object).is_none() && !is_closed;
         Ok((holds || is_system && self.wanted.split(',').any(is_granted_on_system)).into_value())
     }
 }

@@ -29,7 +29,7 @@ fn settings(role: &Role) -> Option<Value> {
 }
 
 pub const PG_AUTHID: System = relation!(pg_catalog.pg_authid(1260), |snapshot|
-    for role in snapshot.require_superuser("pg_authid").map(|()| snapshot.catalog.roles().iter())? => {
+    for role in snapshot.require_may_read_all("pg_authid").map(|()| snapshot.catalog.roles().iter())? => {
         oid: Oid = role.id,
         rolname: Name = &role.name,
         rolsuper: Bool = role.is_superuser,
