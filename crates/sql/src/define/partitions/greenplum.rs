@@ -74,6 +74,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn set_template(&mut self, parent: &Parent, elements: &[Element]) -> Result<()> {
+        // A level has one template, whichever branch is named.
+        self.require_owner(parent.root.id)?;
         let mut table = Table::clone(&parent.root);
         let no_level = || invalid_object(format!("\"{}\" has no SUBPARTITION BY at that level", parent.root.name.name));
         let template = table.partitioning.templates.get_mut(parent.depth).ok_or_else(no_level)?;
