@@ -18,7 +18,18 @@ a [file log](bug-a-load-runs-the-defaults-of-a-planted-file-log.md), an [error l
 | System views | `pg_authid`, also through a view; `pg_stats`; `pg_sequences`; others' queries; the plans in `gp_stat_query_nodes`. |
 | Dumps | Quotes, backslashes and semicolons in names, literals, settings, bounds and labels are all quoted in `pg_dump`'s output. |
 
-Portals across SET ROLE, exports and external tables were read and not staged.
+A second review attacked those fixes. It found two more routes, [through a closed schema](bug-explain-prints-what-came-from-a-closed-schema.md) and
+[a shadowed file log](bug-a-load-runs-the-defaults-of-a-shadowed-file-log.md), and [a missing check](bug-a-branchs-owner-sets-the-template-of-the-whole-table.md). These held:
 
-Two differences give no right, and were left. `FOR UPDATE` of a view needs UPDATE on its tables, where PostgreSQL wants it on the view.
-And `pg_read_all_data` does not open `pg_authid`.
+| Subject | What held |
+| --- | --- |
+| Partitions | A superuser's SPLIT, EXCHANGE, ATTACH, DETACH, rewrite, VACUUM and ANALYZE of her table run none of her code as him. `ONLY` is no way round the owners of partitions. A branch's owner reaches nothing outside it. |
+| Foreign keys | Actions are never carried out, so no default or check runs. `TRUNCATE ... CASCADE` needs the right on each table. |
+| Portals | A cursor's functions ran as the role that declared it, after `RESET ROLE`. |
+| Files | Exports, external tables, and `LIKE` of one, give a role without the right no file. |
+| Views | A function that is inlined in a view reads by the caller's right, not the view owner's. |
+| EXPLAIN | Subqueries in LIMIT, conditions and series are not printed as values, nor are results in writes, WITH and MERGE. |
+
+As in PostgreSQL, a table that leaves a partitioned one keeps the checks that it had there, and they then run as its own owner. So whoever attaches
+or exchanges his table into another role's trusts her checks. A table's owner may split, rename, detach and drop partitions that are not hers;
+she could read their rows and drop them all anyway. Row counts in EXPLAIN are not hidden.

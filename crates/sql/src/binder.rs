@@ -282,7 +282,8 @@ impl<'a> Binder<'a> {
                 if !analyze {
                     self.locks.clear();
                 }
-                let expressions = !(self.usage.has_hidden_rows && self.calls.has_result_of_rows);
+                let has_hidden_argument = self.usage.has_hidden_rows && self.calls.has_result_of_rows;
+                let expressions = !has_hidden_argument && !self.calls.has_hidden_result;
                 Statement::Explain {
                     statement,
                     analyze: *analyze,

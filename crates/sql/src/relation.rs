@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
-use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -21,6 +21,8 @@ pub(crate) struct Usage {
     pub columns: HashSet<ColumnId>,
     /// Whether a view has read a relation that the user may not.
     pub has_hidden_rows: bool,
+    /// Each relation that has been named, and the role by whose right it is read.
+    pub relations: Vec<(ObjectId, RoleId)>,
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
@@ -159,6 +161,7 @@ impl Binder<'_> {
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
+        self.usage.relations.push((relation.id(), self.reader()));
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
                 self.read_external(table, external, alias)?
@@ -217,14 +220,26 @@ impl Binder<'_> {
     }
 
     /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
-    pub fn lock_rows_of(&mut self, from: &Logical) {
+    /// `named` are the relations that FROM has led to. UPDATE on each is asked of the role that reads it.
+    pub fn lock_rows_of(&mut self, from: &Logical, named: &[(ObjectId, RoleId)]) {
+        let mut tables = Vec::new();
         from.visit(&mut |node| {
             if let Logical::Scan(scan) = node {
-                self.require_on_rows(scan.table.id, Privileges::UPDATE);
-                self.lock(scan.table.id, LockMode::Modify);
-                self.locks_rows = true;
+                tables.push(scan.table.id);
             }
         });
+        for &(relation, role) in named {
+            if tables.contains(&relation) || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
+                self.require_on_rows_of(role, relation, Privileges::UPDATE);
+            }
+        }
+        for table in tables {
+            if named.iter().all(|(relation, _)| *relation != table) {
+                self.require_on_rows(table, Privileges::UPDATE);
+            }
+            self.lock(table, LockMode::Modify);
+            self.locks_rows = true;
+        }
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

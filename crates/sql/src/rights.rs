@@ -8,7 +8,7 @@
 //!
 //! Invariant: a statement that lacks a right yields no plan and takes no lock.
 
-use model::catalog::{DATABASE, Privileges, Relation, Table, no_such_role};
+use model::catalog::{DATABASE, Privileges, QualifiedName, Relation, Table, no_such_role};
 use model::{ObjectId, Result, RoleId, SqlError};
 
 use crate::binder::Binder;
@@ -38,12 +38,23 @@ impl Binder<'_> {
 
     /// Notes that the plan uses a relation's rows, for which any one of these privileges will do.
     pub fn require_on_rows(&mut self, relation: ObjectId, any_of: Privileges) {
+        self.require_on_rows_of(self.reader(), relation, any_of);
+    }
+
+    /// The role against which relations are checked here.
+    pub fn reader(&self) -> RoleId {
         let owner = |view: ObjectId| self.catalog.access(view).map_or(RoleId::PUBLIC, |access| access.owner);
-        let role = self.views.last().map_or(self.user(), |view| owner(view.id));
+        self.views.last().map_or(self.user(), |view| owner(view.id))
+    }
+
+    pub fn require_on_rows_of(&mut self, role: RoleId, relation: ObjectId, any_of: Privileges) {
         if self.denial.is_none() {
             self.denial = self.check(role, relation, any_of).and_then(|()| self.check_not_anothers(relation)).err();
         }
-        self.usage.has_hidden_rows |= role != self.user() && self.require(relation, any_of).is_err();
+        if role != self.user() {
+            let may_name = self.catalog.get(relation).is_some_and(|it| self.may_name(it.name()));
+            self.usage.has_hidden_rows |= !may_name || self.require(relation, any_of).is_err();
+        }
         // Every statement that changes rows comes by here, except REFRESH.
         let changed = self.catalog.get(relation).filter(|_| !any_of.contains(Privileges::SELECT));
         if let Some(view) = changed.filter(|it| it.is_materialized_view() && self.denial.is_none()) {
@@ -77,6 +88,10 @@ impl Binder<'_> {
     pub fn require_on_schema(&self, role: RoleId, schema: &str, privilege: Privileges) -> Result<()> {
         let id = self.catalog.schema_id(schema).filter(|_| schema != self.environment.temp_schema());
         id.map_or(Ok(()), |id| self.check(role, id, privilege))
+    }
+
+    pub fn may_name(&self, name: &QualifiedName) -> bool {
+        self.require_on_schema(self.user(), &name.schema, Privileges::USAGE).is_ok()
     }
 
     pub fn require_owner(&self, object: ObjectId) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What a role may do where several sessions, or Greenplum's statements, are involved.
 
-use testbed::{Cluster, Postgres, Session, Wire, difference, eventually};
+use testbed::{Cluster, Postgres, Reply, Session, Wire, difference, eventually};
 
 use crate::LEDGERLINE;
 
@@ -16,6 +16,16 @@ async fn admin_and_ann() -> (Cluster, Session, Session) {
 
 async fn state_of(session: &Session, sql: &str) -> String {
     session.error(sql).await[..5].to_owned()
+}
+
+/// A COPY that asks for rows is given none.
+async fn query_without_data(wire: &mut Wire, sql: &str) -> Vec<Reply> {
+    let replies = wire.query(sql).await;
+    if !matches!(replies.last(), Some(Reply::Other('G', _))) {
+        return replies;
+    }
+    wire.send('c', &[]).await;
+    wire.until_ready().await
 }
 
 #[tokio::test]
@@ -53,6 +63,12 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "ALTER TABLE t OWNER TO ann",
         "ALTER TABLE part OWNER TO ann",
         "ALTER ROLE ann CREATEROLE",
+        "GRANT SELECT, UPDATE ON v TO ann",
+        "GRANT SELECT, UPDATE ON t TO ann; GRANT SELECT ON v TO ann",
+        "GRANT SELECT, UPDATE ON v TO ann; REVOKE UPDATE ON t FROM keeper",
+        "GRANT pg_signal_backend TO ann",
+        "GRANT pg_read_server_files TO ann",
+        "DO $$ BEGIN EXECUTE format('REVOKE CONNECT ON DATABASE %I FROM PUBLIC', current_database()); END $$",
         "DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO ann', current_database()); END $$",
         "DO $$ BEGIN EXECUTE format('REVOKE TEMPORARY ON DATABASE %I FROM PUBLIC', current_database()); END $$",
     ];
@@ -162,12 +178,30 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "ALTER ROLE bob RENAME TO made",
         "ALTER ROLE ledgerline SET search_path = closed",
         "DROP ROLE bob",
+        "SELECT * FROM v FOR UPDATE",
+        "SELECT * FROM own, (TABLE v) AS below FOR SHARE",
+        "SELECT rolname FROM pg_authid WHERE rolname = 'bob'",
+        "SELECT has_table_privilege('pg_authid', 'SELECT'), has_table_privilege('pg_authid', 'INSERT')",
+        "SELECT has_database_privilege(current_database(), 'CONNECT')",
+        "COPY t FROM STDIN",
+        "COPY part FROM STDIN",
+        "COPY t FROM 'absent.csv'",
+        "SELECT pg_cancel_backend(pg_backend_pid())",
+        "COPY own TO '/nowhere/rows'",
+        "COPY own FROM PROGRAM 'true'",
+        "CLUSTER closed.c USING i",
+        "DO 'BEGIN EXECUTE ''EXPLAIN TABLE v''; END'",
+        "DO 'BEGIN EXECUTE ''EXPLAIN UPDATE t SET n = n + 1''; END'",
+        "EXECUTE reads",
+        "EXECUTE writes(2)",
+        "SET SESSION AUTHORIZATION ann; SET ROLE keeper",
+        "SET SESSION AUTHORIZATION ann; SET ROLE ledgerline",
     ];
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
     let mut differences = Vec::new();
     let mut compare = async |grant: &str, sql: &str| {
-        let (expected, got) = tokio::join!(reference.query(sql), ours.query(sql));
+        let (expected, got) = tokio::join!(query_without_data(&mut reference, sql), query_without_data(&mut ours, sql));
         differences.extend(difference(sql, &expected, &got).map(|problem| format!("with {grant}, {sql}: {problem}")));
     };
     let setup = "CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE keeper;
@@ -180,7 +214,8 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t;
         CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'; REVOKE ALL ON FUNCTION f FROM PUBLIC;
         RESET ROLE; REVOKE CREATE ON SCHEMA public FROM keeper;
-        CREATE TABLE own (id int NOT NULL, n int); INSERT INTO own VALUES (11, 1); ALTER TABLE own OWNER TO ann";
+        CREATE TABLE own (id int NOT NULL, n int); INSERT INTO own VALUES (11, 1); ALTER TABLE own OWNER TO ann;
+        PREPARE reads AS TABLE t; PREPARE writes(int) AS UPDATE t SET n = $1";
     compare("nothing", setup).await;
     for grant in GRANTS {
         compare(grant, &format!("BEGIN; {grant}; SET LOCAL ROLE ann; SAVEPOINT before")).await;
@@ -442,4 +477,82 @@ async fn owning_a_part_of_a_partitioned_table_lends_no_rights_of_the_other_parts
         assert_eq!(state_of(&ann, statement).await, "42501", "{statement}");
     }
     ann.run("ALTER TABLE branch ATTACH PARTITION leaf FOR VALUES FROM (0) TO (10)").await;
+}
+
+#[tokio::test]
+async fn explain_does_not_print_what_came_from_a_closed_schema() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE SCHEMA closed; CREATE TABLE closed.staff AS SELECT 987654 AS salary; CREATE TABLE t AS SELECT 1 AS n;
+            CREATE FUNCTION closed.top() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'TABLE closed.staff';
+            CREATE FUNCTION same(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            CREATE VIEW by_function AS SELECT n FROM t WHERE n < closed.top();
+            CREATE VIEW by_table AS SELECT n FROM t WHERE n < same((TABLE closed.staff));
+            CREATE TABLE stamped (n int, top int DEFAULT closed.top());
+            GRANT SELECT ON t, closed.staff, by_function, by_table TO ann; GRANT INSERT ON stamped TO ann",
+        )
+        .await;
+    let statements = ["TABLE by_function", "TABLE by_table", "INSERT INTO stamped TABLE t"];
+    for statement in statements {
+        let plan = ann.rows(&format!("EXPLAIN {statement}")).await.concat();
+        assert!(plan.contains("Scan on t") && !plan.contains("987654"), "{statement}: {plan}");
+    }
+    admin.run("GRANT USAGE ON SCHEMA closed TO ann").await;
+    for statement in &statements[..2] {
+        assert!(ann.rows(&format!("EXPLAIN {statement}")).await.concat().contains("987654"), "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_tables_owner_sets_its_templates() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE t (a int, b int, c int) PARTITION BY LIST (a)
+                SUBPARTITION BY LIST (b) SUBPARTITION TEMPLATE (SUBPARTITION one VALUES (1))
+                SUBPARTITION BY LIST (c) SUBPARTITION TEMPLATE (SUBPARTITION one VALUES (1))
+                (PARTITION hers VALUES (1));
+            ALTER TABLE t_1_prt_hers OWNER TO ann",
+        )
+        .await;
+    let set = "ALTER TABLE t_1_prt_hers SET SUBPARTITION TEMPLATE (SUBPARTITION two VALUES (2))";
+    assert_eq!(state_of(&ann, set).await, "42501");
+    admin.run("ALTER TABLE t OWNER TO ann").await;
+    ann.run(set).await;
+}
+
+#[tokio::test]
+async fn greenplums_statements_are_for_the_owner_her_members_and_superusers() {
+    const STATEMENTS: &[&str] = &[
+        "ALTER TABLE sale ADD PARTITION more START (20) END (30)",
+        "ALTER TABLE sale SPLIT PARTITION jan AT (5) INTO (PARTITION a, PARTITION b)",
+        "ALTER TABLE sale EXCHANGE PARTITION jan WITH TABLE staged",
+        "ALTER TABLE sale RENAME PARTITION jan TO first",
+        "ALTER TABLE sale TRUNCATE PARTITION jan",
+        "ALTER TABLE sale DROP PARTITION jan",
+        "ALTER TABLE sale ALTER n TYPE bigint",
+        "ALTER TABLE staged SET DISTRIBUTED BY (n)",
+        "ALTER TABLE staged RENAME TO loaded",
+        "SELECT * FROM gp_read_error_log('staged')",
+        "SELECT gp_truncate_error_log('staged')",
+    ];
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE ROLE member IN ROLE ann; CREATE ROLE stranger; GRANT ALL ON SCHEMA public TO stranger").await;
+    ann.run(&format!(
+        "CREATE TABLE sale (day int, n int CHECK (n > 0)) PARTITION BY RANGE (day)
+            (PARTITION jan START (0) END (10), PARTITION feb START (10) END (20));
+        CREATE TABLE staged (LIKE sale); INSERT INTO staged VALUES (1, 1); GRANT ALL ON sale, staged TO stranger;
+        CREATE TABLE staged_errors ({ERROR_LOG}) DISTRIBUTED RANDOMLY; INSERT INTO staged_errors (relname) VALUES ('staged')"
+    ))
+    .await;
+    for role in ["ann", "member", "ledgerline", "stranger"] {
+        for statement in STATEMENTS {
+            admin.run(&format!("BEGIN; SET LOCAL ROLE {role}")).await;
+            let failure = admin.try_rows(statement).await.err();
+            let state = failure.as_ref().and_then(testbed::sqlstate);
+            assert_eq!(state, (role == "stranger").then_some("42501"), "as {role}: {statement}");
+            admin.run("ROLLBACK").await;
+        }
+    }
 }

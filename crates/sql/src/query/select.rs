@@ -24,9 +24,11 @@ type Outputs = Vec<(String, Expr)>;
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
+            let earlier = binder.usage.relations.len();
             let plan = binder.cross_join_items(None, &select.from)?;
             if select.locks_rows {
-                binder.lock_rows_of(&plan);
+                let named = binder.usage.relations[earlier..].to_vec();
+                binder.lock_rows_of(&plan, &named);
             }
             let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 

@@ -220,6 +220,7 @@ impl Binder<'_> {
             return Ok(CallResult::Varies);
         }
         self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
+        self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
         if call.is_made_once {
             return self.next_result(call);
         }
