@@ -43,7 +43,7 @@ pub(super) fn can_be_copied(plan: &Logical) -> bool {
 }
 
 /// Whether every run of a plan gives the same rows, spelled the same.
-pub(super) fn is_repeatable(plan: &Logical) -> bool {
+pub fn is_repeatable(plan: &Logical) -> bool {
     !plan.is_volatile() && !contains(plan, &may_vary)
 }
 
@@ -116,6 +116,7 @@ impl Decorrelator<'_> {
 
     pub(super) fn copy(&mut self, plan: &Logical) -> Result<(Logical, HashMap<ColumnId, Column>)> {
         let (copy, renamed) = plan.duplicate(self.columns);
+        renamed.iter().for_each(|(original, copy)| self.turns.note_copy(*original, *copy));
         self.copied_columns += renamed.len() + 1;
         if self.copied_columns > MAX_COPIED_COLUMNS {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "subqueries are nested too deeply"));
