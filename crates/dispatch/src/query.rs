@@ -169,7 +169,7 @@ impl Dispatch {
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
-        let mut memory_retry = None;
+        let mut is_memory_retry = false;
         let mut latest = None;
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.checkpoints.rounds() as u64)
@@ -177,7 +177,6 @@ impl Dispatch {
         loop {
             let progress_before = progress(&latest);
             let began = Instant::now();
-            let is_memory_retry = memory_retry.is_some();
             let attempt = async {
                 let Some(replay) = &mut replay else {
                     return self.attempt(options, delivery, client_data.take(), is_memory_retry, &mut latest).await;
@@ -187,7 +186,7 @@ impl Dispatch {
             };
             let error = match attempt.await {
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                Err(error) if error.retry == Retry::WithMoreMemory && memory_retry.is_none() => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && !is_memory_retry => error,
                 outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
@@ -210,11 +209,11 @@ impl Dispatch {
             }
             self.record.retry(&error);
             if error.retry == Retry::WithMoreMemory {
-                // There is one permit, and it is not to be held while waiting for a client.
+                // Half of the pool is not to be held while waiting for a client.
                 if let Some(replay) = &mut replay {
                     replay.gather().await?;
                 }
-                memory_retry = Some(self.view.leader.permit_memory_retry().await?);
+                is_memory_retry = true;
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;
@@ -289,15 +288,15 @@ impl Dispatch {
             },
         };
         if let Some(rewritten) = rewritten {
-            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment)).await;
+            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment));
         }
         let query = Box::pin(self.with_files(segments)).await?;
-        self.run_planner(|| planner::plan(query.into_owned(), &environment)).await
+        self.run_planner(|| planner::plan(query.into_owned(), &environment))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.
-    pub(crate) async fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
-        self.dispatcher.plan_queue.run(&self.query, || self.memory.reservation().weigh(work)).await
+    pub(crate) fn run_planner<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        self.memory.reservation().weigh(work)
     }
 
     pub(crate) async fn statistics(&self) -> HashMap<model::ObjectId, Arc<TableStatistics>> {
@@ -448,10 +447,15 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
 
 fn calls_routine(root: &Logical) -> bool {
     let mut found = false;
-    let mut note = |part: &Expr| {
+    root.visit(&mut |node| found |= node.exprs().into_iter().any(has_routine));
+    found
+}
+
+pub(crate) fn has_routine(expr: &Expr) -> bool {
+    let mut found = false;
+    expr.visit(&mut |part| {
         found |= matches!(part, Expr::SystemFunctionCall { function, .. }
             if matches!(function.id, FunctionId::ROUTINE | FunctionId::FAILURE));
-    };
-    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    });
     found
 }

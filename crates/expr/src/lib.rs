@@ -33,7 +33,6 @@ mod eval;
 mod explain;
 mod format;
 mod functions;
-mod interest;
 mod json;
 pub mod numeric;
 mod padding;
@@ -60,8 +59,8 @@ pub use eval::{Evaluation, Evaluator, EvaluatorList, add_seen_columns, as_join_k
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures, split_identifiers};
-pub use interest::{Interest, Wanted};
 pub use numeric::fit as fit_numeric;
+pub use numeric::long::{RemainderSum, keeps_remainders};
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
@@ -72,7 +71,8 @@ pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, unify,
+    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
+    spell_casts_to_text, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

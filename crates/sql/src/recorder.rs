@@ -28,6 +28,10 @@ pub(crate) struct Recorder {
     pub outputs: HashMap<*const ast::Expr, usize>,
     /// Each copy of a grouping key that holds a subquery, with the first of them.
     pub shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
+    /// The subquery that each column stands for, and whether it is under ALL, whose value is the column's negation.
+    pub subqueries: HashMap<ColumnId, (*const ast::Expr, bool)>,
+    /// The types of rows whose fields go by aliases, which a rename of a column leaves alone.
+    pub aliased_rows: Vec<model::Type>,
     /// Each FROM item, before its alias is applied.
     pub sources: HashMap<*const ast::FromItem, Source>,
     pub usings: HashMap<*const ast::JoinConstraint, Using>,

@@ -46,7 +46,7 @@ pub(crate) enum WholeRow {
     Anonymous,
     /// The same, but of the relation's own type.
     OfRelation(ObjectId),
-    /// A function's result, of a relation's type. Aliases name its fields in the statement, but not in its JSON.
+    /// A function's result, of a relation's type. Aliases name its fields only in `(item).field` and `(item).*`.
     OfResult(ObjectId),
     /// A relation whose columns have been given other names, which its own type does not have.
     Renamed,
@@ -188,8 +188,29 @@ pub(crate) enum NotYet {
     ReturnsNothing,
 }
 
+/// Earlier builds named the fields of a function's row by its aliases everywhere, and took a row apart before
+/// `ANY (ARRAY(SELECT ...))`. A view that they stored is still read that way, if it has no other meaning.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RowReading {
+    /// Nothing has been bound yet on which they differ.
+    #[default]
+    Undisputed,
+    Current,
+    Earlier,
+}
+
+impl RowReading {
+    /// Call where they differ.
+    pub fn is_earlier(&mut self) -> bool {
+        if *self == Self::Undisputed {
+            *self = Self::Current;
+        }
+        *self == Self::Earlier
+    }
+}
+
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
-/// recognised elsewhere in its query by its syntax.
+/// recognised elsewhere in its query by its syntax, or failing that by its plan.
 pub(crate) struct WrittenKey {
     pub syntax: ast::Expr,
     /// The copy that was bound first, and its value.

@@ -13,6 +13,7 @@ use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
+use crate::numeric::long::keeps_remainders;
 use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
 use crate::vector::cell::{Builder, Cell, View};
@@ -78,7 +79,12 @@ impl Call {
         if !underflow::is_tiny(result) || self.may_underflow && result.mantissa != 0 || is_exact() {
             return Ok(result);
         }
-        if self.may_underflow { Ok(Numeric { mantissa: sign, ..result }) } else { Err(underflow::error()) }
+        match self.may_underflow {
+            // Then only what is zero in PostgreSQL too is rounded to zero.
+            true if keeps_remainders() => Ok(result),
+            true => Ok(Numeric { mantissa: sign, ..result }),
+            false => Err(underflow::error()),
+        }
     }
 
     /// Fails if the operands may have underflowed, and the call would bring what they lost into view.
@@ -103,7 +109,6 @@ impl Call {
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
-        self.clock.wanted.check()?;
         let result = self.apply_to_batch(args, rows);
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
             compiled.lock().take();
@@ -120,6 +125,7 @@ impl Call {
         }
         let scalar = !overload.is_volatile && args.iter().all(|arg| arg.is_scalar());
         if !scalar
+            && !args.iter().any(is_long_scalar)
             && self.clock.rules.is_enabled(Rule::VectorizedKernels)
             && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args))
         {
@@ -140,6 +146,7 @@ impl Call {
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
         let mut results = Builder::new(self.ty, rows);
         for row in 0..rows {
+            memory::preemption_point();
             if checks_nulls && views.iter().any(|view| view.is_null(row)) {
                 results.push_null()?;
                 continue;
@@ -214,6 +221,12 @@ impl Call {
             }
         }
     }
+}
+
+/// A kernel cannot be preempted, and may read such a value once for each row.
+fn is_long_scalar(arg: &Datum) -> bool {
+    const LONG_BYTES: usize = 16 << 10;
+    arg.is_scalar() && model::batch::flat_bytes(arg.array()) > LONG_BYTES
 }
 
 /// A function's arguments for one row, by position.

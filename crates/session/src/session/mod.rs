@@ -156,7 +156,8 @@ impl Session {
         let seat = leader.open_session(&role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
-        let memory = warehouse.broker.client_account();
+        let broker = &warehouse.broker;
+        let memory = if role.is_superuser { broker.superuser_account() } else { broker.client_account() };
         Ok(Session {
             routines: Routines::new(&memory, handle.arm(None)),
             temp_schema: crate::temporary::schema_name(handle.pid),
@@ -242,6 +243,7 @@ impl Session {
         expr::Context {
             time_zone: self.settings.text("timezone").to_owned(),
             is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
+            quotes_all_identifiers: self.settings.is_on("quote_all_identifiers"),
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()
@@ -300,7 +302,16 @@ impl Session {
 
     /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
     pub fn arm(&mut self) {
-        self.guard = self.handle.arm(self.settings.timeout("statement_timeout"));
+        self.set_guard(self.handle.arm(self.settings.timeout("statement_timeout")));
+    }
+
+    /// The same within one message of the client's, where no cancel may be forgotten.
+    fn arm_next(&mut self) {
+        self.set_guard(self.handle.arm_next(self.settings.timeout("statement_timeout")));
+    }
+
+    fn set_guard(&mut self, guard: Guard) {
+        self.guard = guard;
         self.routines.runtime = plpgsql::Runtime::new(self.memory.clone(), self.routines.notices.clone(), self.guard());
     }
 
