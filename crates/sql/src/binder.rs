@@ -292,7 +292,13 @@ impl<'a> Binder<'a> {
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, style: *style }
+                let has_hidden_argument = self.usage.has_hidden_rows && self.calls.has_result_of_rows;
+                let expressions = !has_hidden_argument && !self.calls.has_hidden_result;
+                Statement::Explain {
+                    statement,
+                    analyze: *analyze,
+                    style: crate::ExplainStyle { expressions, ..*style },
+                }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;

@@ -1,6 +1,6 @@
 //! What a role may do where several sessions, or Greenplum's statements, are involved.
 
-use testbed::{Cluster, Postgres, Session, Wire, difference};
+use testbed::{Cluster, Postgres, Reply, Session, Wire, difference, eventually};
 
 use crate::LEDGERLINE;
 
@@ -18,25 +18,61 @@ async fn state_of(session: &Session, sql: &str) -> String {
     session.error(sql).await[..5].to_owned()
 }
 
+/// A COPY that asks for rows is given none.
+async fn query_without_data(wire: &mut Wire, sql: &str) -> Vec<Reply> {
+    let replies = wire.query(sql).await;
+    if !matches!(replies.last(), Some(Reply::Other('G', _))) {
+        return replies;
+    }
+    wire.send('c', &[]).await;
+    wire.until_ready().await
+}
+
 #[tokio::test]
 async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
-    const GRANTS: [&str; 14] = [
-        "TRIGGER ON t",
-        "SELECT ON t",
-        "INSERT ON t",
-        "UPDATE ON t",
-        "DELETE ON t",
-        "TRUNCATE ON t",
-        "SELECT, INSERT, UPDATE ON t",
-        "ALL ON t",
-        "ALL ON part",
-        "SELECT ON v, m",
-        "USAGE ON s",
-        "UPDATE ON s",
-        "EXECUTE ON FUNCTION f",
-        "CREATE ON SCHEMA public",
+    const GRANTS: &[&str] = &[
+        "GRANT TRIGGER ON t TO ann",
+        "GRANT SELECT ON t TO ann",
+        "GRANT INSERT ON t TO ann",
+        "GRANT UPDATE ON t TO ann",
+        "GRANT DELETE ON t TO ann",
+        "GRANT TRUNCATE ON t TO ann",
+        "GRANT SELECT, INSERT, UPDATE ON t TO ann",
+        "GRANT ALL ON t TO ann",
+        "GRANT ALL ON part TO ann",
+        "GRANT SELECT ON v, m TO ann",
+        "GRANT USAGE ON s TO ann",
+        "GRANT UPDATE ON s TO ann",
+        "GRANT EXECUTE ON FUNCTION f TO ann",
+        "GRANT CREATE ON SCHEMA public TO ann",
+        "GRANT REFERENCES ON t TO ann",
+        "GRANT SELECT, UPDATE ON t TO ann",
+        "GRANT SELECT ON s TO ann",
+        "GRANT EXECUTE ON PROCEDURE p TO ann",
+        "GRANT USAGE ON SCHEMA closed TO ann",
+        "GRANT CREATE ON SCHEMA closed TO ann",
+        "GRANT keeper TO ann",
+        "GRANT pg_read_all_data TO ann",
+        "GRANT pg_write_all_data TO ann",
+        "GRANT pg_monitor TO ann",
+        "GRANT SELECT ON t TO PUBLIC",
+        "GRANT keeper TO ann WITH ADMIN OPTION; GRANT ALL ON SCHEMA public, closed TO keeper",
+        "GRANT keeper TO ann; ALTER ROLE ann NOINHERIT",
+        "GRANT keeper TO ann; ALTER SCHEMA closed OWNER TO ann",
+        "ALTER SCHEMA closed OWNER TO ann",
+        "ALTER TABLE t OWNER TO ann",
+        "ALTER TABLE part OWNER TO ann",
+        "ALTER ROLE ann CREATEROLE",
+        "GRANT SELECT, UPDATE ON v TO ann",
+        "GRANT SELECT, UPDATE ON t TO ann; GRANT SELECT ON v TO ann",
+        "GRANT SELECT, UPDATE ON v TO ann; REVOKE UPDATE ON t FROM keeper",
+        "GRANT pg_signal_backend TO ann",
+        "GRANT pg_read_server_files TO ann",
+        "DO $$ BEGIN EXECUTE format('REVOKE CONNECT ON DATABASE %I FROM PUBLIC', current_database()); END $$",
+        "DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO ann', current_database()); END $$",
+        "DO $$ BEGIN EXECUTE format('REVOKE TEMPORARY ON DATABASE %I FROM PUBLIC', current_database()); END $$",
     ];
-    const STATEMENTS: [&str; 30] = [
+    const STATEMENTS: &[&str] = &[
         "TABLE t",
         "TABLE part",
         "TABLE v",
@@ -55,6 +91,11 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "LOCK t",
         "REFRESH MATERIALIZED VIEW m",
         "ALTER TABLE t ADD COLUMN c int",
+        "ALTER TABLE t ADD CHECK (n > 0)",
+        "ALTER TABLE t ALTER n SET DEFAULT 1",
+        "ALTER TABLE ONLY t ALTER n SET DEFAULT 1",
+        "ALTER TABLE t ALTER n SET NOT NULL",
+        "ALTER TABLE t RENAME n TO c",
         "DROP VIEW v",
         "SELECT nextval('s') > 0",
         "SELECT setval('s', 5)",
@@ -67,23 +108,117 @@ async fn every_statement_needs_the_grants_that_it_does_in_postgresql() {
         "ALTER TABLE own ADD COLUMN c serial",
         "ALTER TABLE own RENAME TO made",
         "GRANT USAGE ON own TO PUBLIC",
+        "TABLE closed.c",
+        "SELECT 'closed.c'::regclass",
+        "SELECT last_value FROM s",
+        "SELECT last_value IS NULL FROM pg_sequences WHERE sequencename = 's'",
+        "SELECT * FROM t FOR SHARE",
+        "DECLARE c CURSOR FOR TABLE t",
+        "COPY part TO STDOUT",
+        "INSERT INTO t VALUES (1, 2) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES (1, 2) ON CONFLICT (id) DO NOTHING",
+        "INSERT INTO closed.c VALUES (1)",
+        "UPDATE own SET n = t.n FROM t",
+        "WITH gone AS (DELETE FROM t RETURNING 1) TABLE gone",
+        "MERGE INTO t USING (SELECT 1) u ON true WHEN MATCHED THEN DELETE",
+        "MERGE INTO t USING (SELECT 1) u ON false WHEN NOT MATCHED THEN INSERT VALUES (2, 2)",
+        "TRUNCATE part",
+        "LOCK t IN ACCESS SHARE MODE",
+        "LOCK t IN ROW EXCLUSIVE MODE",
+        "ANALYZE t",
+        "CALL p()",
+        "DO 'BEGIN PERFORM FROM t; END'",
+        "CREATE TABLE closed.made (n int)",
+        "CREATE TABLE made PARTITION OF t FOR VALUES FROM (10) TO (19)",
+        "CREATE MATERIALIZED VIEW made AS TABLE t",
+        "CREATE OR REPLACE VIEW v AS TABLE t",
+        "CREATE INDEX ON t (n)",
+        "CREATE SEQUENCE made",
+        "CREATE SCHEMA made",
+        "CREATE FUNCTION made() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE OR REPLACE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "ALTER TABLE own ADD FOREIGN KEY (n) REFERENCES t",
+        "ALTER TABLE own SET SCHEMA closed",
+        "ALTER TABLE own OWNER TO keeper",
+        "ALTER TABLE t OWNER TO ann",
+        "ALTER TABLE t DETACH PARTITION part",
+        "ALTER TABLE t ATTACH PARTITION own FOR VALUES FROM (10) TO (19)",
+        "ALTER VIEW v RENAME TO made",
+        "ALTER SEQUENCE s RESTART",
+        "ALTER FUNCTION f SECURITY DEFINER",
+        "ALTER FUNCTION f RENAME TO made",
+        "ALTER FUNCTION f SET SCHEMA closed",
+        "ALTER FUNCTION f OWNER TO ann",
+        "ALTER SCHEMA closed OWNER TO keeper",
+        "DROP TABLE part",
+        "DROP TABLE closed.c",
+        "DROP INDEX closed.i",
+        "DROP MATERIALIZED VIEW m",
+        "DROP SEQUENCE s",
+        "DROP FUNCTION f",
+        "DROP FUNCTION closed.g",
+        "DROP SCHEMA closed CASCADE",
+        "COMMENT ON TABLE t IS 'hers'",
+        "COMMENT ON FUNCTION f IS 'hers'",
+        "COMMENT ON SCHEMA closed IS 'hers'",
+        "COMMENT ON ROLE keeper IS 'hers'",
+        "GRANT SELECT ON t TO PUBLIC",
+        "REVOKE DELETE ON t FROM keeper",
+        "GRANT USAGE ON SCHEMA closed TO PUBLIC",
+        "GRANT keeper TO bob",
+        "GRANT ledgerline TO ann",
+        "ALTER DEFAULT PRIVILEGES FOR ROLE keeper GRANT SELECT ON TABLES TO ann",
+        "REASSIGN OWNED BY keeper TO ann",
+        "DROP OWNED BY keeper CASCADE",
+        "CREATE ROLE made",
+        "CREATE ROLE made SUPERUSER",
+        "ALTER ROLE ann SUPERUSER",
+        "ALTER ROLE ann CREATEROLE",
+        "ALTER ROLE bob PASSWORD 'hers'",
+        "ALTER ROLE bob RENAME TO made",
+        "ALTER ROLE ledgerline SET search_path = closed",
+        "DROP ROLE bob",
+        "SELECT * FROM v FOR UPDATE",
+        "SELECT * FROM own, (TABLE v) AS below FOR SHARE",
+        "SELECT rolname FROM pg_authid WHERE rolname = 'bob'",
+        "SELECT has_table_privilege('pg_authid', 'SELECT'), has_table_privilege('pg_authid', 'INSERT')",
+        "SELECT has_database_privilege(current_database(), 'CONNECT')",
+        "COPY t FROM STDIN",
+        "COPY part FROM STDIN",
+        "COPY t FROM 'absent.csv'",
+        "SELECT pg_cancel_backend(pg_backend_pid())",
+        "COPY own TO '/nowhere/rows'",
+        "COPY own FROM PROGRAM 'true'",
+        "CLUSTER closed.c USING i",
+        "DO 'BEGIN EXECUTE ''EXPLAIN TABLE v''; END'",
+        "DO 'BEGIN EXECUTE ''EXPLAIN UPDATE t SET n = n + 1''; END'",
+        "EXECUTE reads",
+        "EXECUTE writes(2)",
+        "SET SESSION AUTHORIZATION ann; SET ROLE keeper",
+        "SET SESSION AUTHORIZATION ann; SET ROLE ledgerline",
     ];
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
     let mut differences = Vec::new();
     let mut compare = async |grant: &str, sql: &str| {
-        let (expected, got) = tokio::join!(reference.query(sql), ours.query(sql));
+        let (expected, got) = tokio::join!(query_without_data(&mut reference, sql), query_without_data(&mut ours, sql));
         differences.extend(difference(sql, &expected, &got).map(|problem| format!("with {grant}, {sql}: {problem}")));
     };
-    let setup = "CREATE ROLE ann; CREATE SEQUENCE s;
+    let setup = "CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE keeper;
+        GRANT CREATE ON SCHEMA public TO keeper; CREATE SCHEMA closed AUTHORIZATION keeper; SET ROLE keeper;
+        CREATE TABLE closed.c (n int); CREATE INDEX i ON closed.c (n);
+        CREATE FUNCTION closed.g() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE SEQUENCE s;
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN END'; REVOKE ALL ON PROCEDURE p FROM PUBLIC;
         CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
         CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9); INSERT INTO t VALUES (1, 1);
         CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t;
         CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'; REVOKE ALL ON FUNCTION f FROM PUBLIC;
-        CREATE TABLE own AS SELECT 1 AS n; ALTER TABLE own OWNER TO ann";
+        RESET ROLE; REVOKE CREATE ON SCHEMA public FROM keeper;
+        CREATE TABLE own (id int NOT NULL, n int); INSERT INTO own VALUES (11, 1); ALTER TABLE own OWNER TO ann;
+        PREPARE reads AS TABLE t; PREPARE writes(int) AS UPDATE t SET n = $1";
     compare("nothing", setup).await;
     for grant in GRANTS {
-        compare(grant, &format!("BEGIN; GRANT {grant} TO ann; SET LOCAL ROLE ann; SAVEPOINT before")).await;
+        compare(grant, &format!("BEGIN; {grant}; SET LOCAL ROLE ann; SAVEPOINT before")).await;
         for statement in STATEMENTS {
             compare(grant, statement).await;
             compare(grant, "ROLLBACK TO before").await;
@@ -242,4 +377,182 @@ async fn pg_stats_leaves_out_the_temporary_tables_of_other_sessions() {
     let count = "SELECT count(*) FROM pg_stats WHERE tablename = 'notes'";
     assert_eq!(ann.value(count).await, "1");
     assert_eq!(admin.value(count).await, "0");
+}
+
+const ERROR_LOG: &str = "cmdtime timestamptz, relname text, filename text, linenum bigint, colname text, errcode text,
+    errmsg text, rawdata text";
+
+#[tokio::test]
+async fn a_table_that_takes_an_error_logs_name_during_a_rename_is_not_written_by_the_logs_owner() {
+    let (cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE SEQUENCE guarded; CREATE SCHEMA hers AUTHORIZATION ann").await;
+    admin.run(&format!("CREATE TABLE hers.t_errors ({ERROR_LOG}); GRANT INSERT ON hers.t_errors TO ann")).await;
+    ann.run("CREATE TABLE hers.t (n int)").await;
+    ann.run(&format!(
+        "BEGIN; DROP TABLE hers.t_errors;
+        CREATE TABLE hers.t_errors ({ERROR_LOG}); INSERT INTO hers.t_errors (relname) VALUES ('t');
+        ALTER TABLE hers.t_errors ADD CHECK (setval('guarded', 666) > 0) NOT VALID"
+    ))
+    .await;
+    let renamer = cluster.connect().await;
+    renamer.run("SET SESSION AUTHORIZATION ann").await;
+    let commit = async {
+        let waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("the rename waits for the log", async || (admin.value(waiters).await == "1").then_some(())).await;
+        ann.run("COMMIT").await;
+    };
+    let (renamed, ()) = tokio::join!(renamer.try_rows("ALTER TABLE hers.t RENAME TO u"), commit);
+    assert_eq!(admin.value("SELECT last_value FROM guarded").await, "1");
+    assert_eq!(testbed::sqlstate(&renamed.unwrap_err()), Some("40001"));
+    assert_eq!(renamer.value("SELECT current_user").await, "ann");
+}
+
+#[tokio::test]
+async fn what_only_has_an_error_logs_name_runs_no_code_in_anothers_session() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE TABLE staff AS SELECT 987654 AS salary; CREATE TABLE loaded (n int)").await;
+    ann.run(&format!(
+        "CREATE SEQUENCE loot; CREATE FUNCTION salary() RETURNS int LANGUAGE sql AS 'TABLE staff';
+        CREATE VIEW loaded_errors AS SELECT 'loaded' AS relname, setval('loot', salary());
+        CREATE TABLE t (n int); CREATE TABLE t_errors ({ERROR_LOG}) PARTITION BY LIST (relname);
+        CREATE TABLE part PARTITION OF t_errors DEFAULT; INSERT INTO t_errors (relname) VALUES ('t');
+        ALTER TABLE part ADD CHECK (setval('loot', 666) > 0) NOT VALID"
+    ))
+    .await;
+    admin.run("ALTER TABLE t RENAME TO u").await;
+    assert_eq!(ann.value("SELECT last_value FROM loot").await, "1");
+    let read = admin.try_rows("SELECT * FROM gp_read_error_log('loaded')").await;
+    assert_eq!(ann.value("SELECT last_value FROM loot").await, "1");
+    assert_eq!(testbed::sqlstate(&read.unwrap_err()), Some("42809"));
+}
+
+#[tokio::test]
+async fn explain_does_not_print_what_a_function_made_of_a_hidden_value() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE staff AS SELECT 987654 AS salary; CREATE TABLE t AS SELECT 1 AS n;
+            CREATE FUNCTION same(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            CREATE FUNCTION fails(int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE '%', $1; END $$;
+            CREATE FUNCTION inlined(int) RETURNS int STABLE LANGUAGE sql AS 'SELECT same($1)';
+            CREATE VIEW direct AS SELECT n FROM t WHERE n < same((TABLE staff));
+            CREATE VIEW nested AS SELECT n FROM t WHERE n < same(inlined((TABLE staff)));
+            CREATE VIEW failing AS SELECT CASE WHEN n > 1 THEN fails((TABLE staff)) END FROM t;
+            CREATE VIEW plain AS SELECT n FROM t WHERE n < same(77); GRANT SELECT ON direct, nested, failing, plain TO ann",
+        )
+        .await;
+    for view in ["direct", "nested", "failing"] {
+        for options in ["COSTS OFF", "ANALYZE", "FORMAT JSON"] {
+            let plan = ann.rows(&format!("EXPLAIN ({options}) TABLE {view}")).await.concat();
+            assert!(plan.contains("Scan on t") && !plan.contains("987654"), "{view}: {plan}");
+        }
+    }
+    assert!(ann.rows("EXPLAIN TABLE plain").await.concat().contains("t.n < 77"));
+    assert!(admin.rows("EXPLAIN TABLE direct").await.concat().contains("t.n < 987654"));
+}
+
+#[tokio::test]
+async fn owning_a_part_of_a_partitioned_table_lends_no_rights_of_the_other_parts_owners() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    ann.run(
+        "CREATE FUNCTION is_hers(bigint) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_user = 'ann'; END $$;
+        CREATE TABLE t (id int, n int) PARTITION BY RANGE (id);
+        CREATE TABLE bait (id int, n int CHECK (is_hers(n))); INSERT INTO bait VALUES (1, 1);
+        CREATE TABLE branch (id int, n int) PARTITION BY RANGE (id); CREATE TABLE leaf AS SELECT 1 AS id, 1 AS n",
+    )
+    .await;
+    admin
+        .run(
+            "CREATE TABLE his PARTITION OF t FOR VALUES FROM (0) TO (10);
+            CREATE TABLE his_branch PARTITION OF t FOR VALUES FROM (10) TO (20) PARTITION BY RANGE (id);
+            CREATE TABLE root (id int, n int CHECK (is_hers(n))) PARTITION BY RANGE (id);
+            ALTER TABLE root ATTACH PARTITION branch FOR VALUES FROM (0) TO (10)",
+        )
+        .await;
+    for statement in [
+        "ALTER TABLE t EXCHANGE PARTITION FOR (1) WITH TABLE bait",
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t ALTER PARTITION FOR (10) ADD PARTITION more START (10) END (15)",
+    ] {
+        assert_eq!(state_of(&ann, statement).await, "42501", "{statement}");
+    }
+    ann.run("ALTER TABLE branch ATTACH PARTITION leaf FOR VALUES FROM (0) TO (10)").await;
+}
+
+#[tokio::test]
+async fn explain_does_not_print_what_came_from_a_closed_schema() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE SCHEMA closed; CREATE TABLE closed.staff AS SELECT 987654 AS salary; CREATE TABLE t AS SELECT 1 AS n;
+            CREATE FUNCTION closed.top() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'TABLE closed.staff';
+            CREATE FUNCTION same(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            CREATE VIEW by_function AS SELECT n FROM t WHERE n < closed.top();
+            CREATE VIEW by_table AS SELECT n FROM t WHERE n < same((TABLE closed.staff));
+            CREATE TABLE stamped (n int, top int DEFAULT closed.top());
+            GRANT SELECT ON t, closed.staff, by_function, by_table TO ann; GRANT INSERT ON stamped TO ann",
+        )
+        .await;
+    let statements = ["TABLE by_function", "TABLE by_table", "INSERT INTO stamped TABLE t"];
+    for statement in statements {
+        let plan = ann.rows(&format!("EXPLAIN {statement}")).await.concat();
+        assert!(plan.contains("Scan on t") && !plan.contains("987654"), "{statement}: {plan}");
+    }
+    admin.run("GRANT USAGE ON SCHEMA closed TO ann").await;
+    for statement in &statements[..2] {
+        assert!(ann.rows(&format!("EXPLAIN {statement}")).await.concat().contains("987654"), "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_tables_owner_sets_its_templates() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE t (a int, b int, c int) PARTITION BY LIST (a)
+                SUBPARTITION BY LIST (b) SUBPARTITION TEMPLATE (SUBPARTITION one VALUES (1))
+                SUBPARTITION BY LIST (c) SUBPARTITION TEMPLATE (SUBPARTITION one VALUES (1))
+                (PARTITION hers VALUES (1));
+            ALTER TABLE t_1_prt_hers OWNER TO ann",
+        )
+        .await;
+    let set = "ALTER TABLE t_1_prt_hers SET SUBPARTITION TEMPLATE (SUBPARTITION two VALUES (2))";
+    assert_eq!(state_of(&ann, set).await, "42501");
+    admin.run("ALTER TABLE t OWNER TO ann").await;
+    ann.run(set).await;
+}
+
+#[tokio::test]
+async fn greenplums_statements_are_for_the_owner_her_members_and_superusers() {
+    const STATEMENTS: &[&str] = &[
+        "ALTER TABLE sale ADD PARTITION more START (20) END (30)",
+        "ALTER TABLE sale SPLIT PARTITION jan AT (5) INTO (PARTITION a, PARTITION b)",
+        "ALTER TABLE sale EXCHANGE PARTITION jan WITH TABLE staged",
+        "ALTER TABLE sale RENAME PARTITION jan TO first",
+        "ALTER TABLE sale TRUNCATE PARTITION jan",
+        "ALTER TABLE sale DROP PARTITION jan",
+        "ALTER TABLE sale ALTER n TYPE bigint",
+        "ALTER TABLE staged SET DISTRIBUTED BY (n)",
+        "ALTER TABLE staged RENAME TO loaded",
+        "SELECT * FROM gp_read_error_log('staged')",
+        "SELECT gp_truncate_error_log('staged')",
+    ];
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE ROLE member IN ROLE ann; CREATE ROLE stranger; GRANT ALL ON SCHEMA public TO stranger").await;
+    ann.run(&format!(
+        "CREATE TABLE sale (day int, n int CHECK (n > 0)) PARTITION BY RANGE (day)
+            (PARTITION jan START (0) END (10), PARTITION feb START (10) END (20));
+        CREATE TABLE staged (LIKE sale); INSERT INTO staged VALUES (1, 1); GRANT ALL ON sale, staged TO stranger;
+        CREATE TABLE staged_errors ({ERROR_LOG}) DISTRIBUTED RANDOMLY; INSERT INTO staged_errors (relname) VALUES ('staged')"
+    ))
+    .await;
+    for role in ["ann", "member", "ledgerline", "stranger"] {
+        for statement in STATEMENTS {
+            admin.run(&format!("BEGIN; SET LOCAL ROLE {role}")).await;
+            let failure = admin.try_rows(statement).await.err();
+            let state = failure.as_ref().and_then(testbed::sqlstate);
+            assert_eq!(state, (role == "stranger").then_some("42501"), "as {role}: {statement}");
+            admin.run("ROLLBACK").await;
+        }
+    }
 }
