@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::query::has_routine;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
 use crate::rows::{Delivery, Fields, Rows, Spool};
@@ -121,6 +122,9 @@ impl Attempt<'_> {
 
         self.record.queue(&planned, segments.len());
         let admitted = self.admit(&planned, need, &segments).await?;
+        // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
+        let needs_permit = self.is_memory_retry && admitted.is_none();
+        let _permit = if needs_permit { Some(self.view.leader.permit_memory_retry().await?) } else { None };
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
@@ -172,8 +176,10 @@ impl Attempt<'_> {
         if segments.is_empty() {
             return Ok(None);
         }
-        let work = Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64);
-        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: false, is_probe: self.is_probe };
+        let work =
+            Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
+        let Attempt { is_load, is_probe, is_memory_retry, .. } = *self;
+        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
         let ReadView { leader, snapshot, txn, .. } = self.view;
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
@@ -324,4 +330,25 @@ impl Participants {
 
 fn has_long_plan(job: &Job) -> bool {
     job.plan_bytes > LONG_PLAN_BYTES
+}
+
+/// The least that the coordinator will spend in users' functions, while the query keeps its memory on the segments.
+fn interpreting_time(plan: &Plan) -> Duration {
+    const NANOS_PER_CALL: f64 = 10_000.0;
+    let mut calls = 0.0;
+    plan.root.visit(&mut |node| {
+        let is_interpreted = match &node.operator {
+            Operator::Filter(predicate) => has_routine(predicate),
+            Operator::Project(exprs) => exprs.iter().any(|(_, expr)| has_routine(expr)),
+            Operator::Join(join) => join.residual.iter().any(has_routine),
+            Operator::Sort { keys, .. } => keys.iter().any(|key| has_routine(&key.expr)),
+            Operator::Window(window) => window.exprs().into_iter().any(has_routine),
+            Operator::Aggregate { aggregates, .. } => aggregates.iter().flat_map(|(_, it)| it.exprs()).any(has_routine),
+            _ => false,
+        };
+        if is_interpreted {
+            calls += node.inputs.iter().map(|input| input.estimated_rows).sum::<f64>();
+        }
+    });
+    Duration::from_nanos((calls * NANOS_PER_CALL) as u64)
 }

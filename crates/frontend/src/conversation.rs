@@ -248,7 +248,9 @@ impl Conversation {
         {
             start.fields.clone_from(&fetched.start.fields);
         }
-        let mut _memory = self.session.memory().require(ENTRY_BYTES + name.len() + value_bytes + start.bytes())?;
+        let bytes = ENTRY_BYTES + name.len() + value_bytes + start.bytes();
+        let account = self.session.memory();
+        let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
         for ((bytes, &ty), format) in

@@ -14,6 +14,7 @@ use model::call::{Address, Lane};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use trust::{Credentials, PreAuthQueue};
 
@@ -21,15 +22,19 @@ use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
 use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
+use crate::watchdog::AtWork;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
 const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
+const MOST_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A copy that has answered one query has connections for rows to most others, so those go sooner.
+const ROWS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection that this process dialled.
 #[derive(Clone)]
@@ -45,6 +50,8 @@ struct Dialled {
     dial: Dial,
     last_used: Instant,
     last_checked: Instant,
+    /// A call that was made after `last_used`. Once it is answered, the peer has read all that was sent.
+    last_call: Option<(Instant, JoinHandle<bool>)>,
 }
 
 impl Dialled {
@@ -64,6 +71,8 @@ pub struct Network {
     estranged: Mutex<HashSet<Address>>,
     /// Some of the peers that a dial has failed to reach, since the list was last taken.
     unanswered_dials: Mutex<HashSet<Address>>,
+    /// Some of the peers to which a connection has stalled, since the list was last taken.
+    stalled_peers: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -81,6 +90,7 @@ impl Network {
             dials,
             estranged,
             unanswered_dials,
+            stalled_peers: Mutex::default(),
             handlers,
             mailboxes,
         })
@@ -120,6 +130,21 @@ impl Network {
         self.open_link(stream, Some(Cipher::new(session)))
     }
 
+    /// A peer hangs up on a newcomer that is slow to prove itself, as this process is when it is starved. That fails no query.
+    async fn introduce_patiently(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
+        let is_hang_up =
+            |error: &io::Error| matches!(error.kind(), PermissionDenied | UnexpectedEof | ConnectionReset | BrokenPipe);
+        let mut redials = if matches!(lane, Lane::Queries | Lane::Rows) { MOST_REDIALS } else { 0 };
+        loop {
+            let began = Instant::now();
+            match self.introduce_to(to, lane).await {
+                Err(error) if redials > 0 && is_hang_up(&error) && began.elapsed() >= HANDSHAKE_TIMEOUT => redials -= 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
     async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
         let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
         stream.set_nodelay(true)?;
@@ -135,8 +160,17 @@ impl Network {
             }
         }
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
-        let (stream, session) = timeout(limit, Box::pin(tls.connect(stream))).await??;
+        // Certificates are the first large packets of a connection.
+        let session = timeout(limit, Box::pin(tls.connect(stream))).await;
+        let (stream, session) = session.inspect_err(|_| self.note_stalled_peer(to))??;
         self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    /// Goes through the first part of a dial, and hangs up.
+    pub(crate) async fn prove_membership(&self, to: &str) -> io::Result<()> {
+        let mut stream = TcpStream::connect(to).await?;
+        stream.set_nodelay(true)?;
+        self.credentials.answer(&mut stream, to).await
     }
 
     fn open_link(&self, stream: TcpStream, cipher: Option<Cipher>) -> io::Result<(CloseOnDrop, FrameReader)> {
@@ -176,7 +210,10 @@ impl Network {
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
                 let now = Instant::now();
-                dials.insert(to.to_owned(), Dialled { dial: dial.clone(), last_used: now, last_checked: now });
+                dials.insert(
+                    to.to_owned(),
+                    Dialled { dial: dial.clone(), last_used: now, last_checked: now, last_call: None },
+                );
                 dial
             }
         };
@@ -199,6 +236,18 @@ impl Network {
     /// Returns the peers that have not answered a dial since this was last called, not even with a refusal.
     pub fn take_unanswered_dials(&self) -> HashSet<Address> {
         std::mem::take(&mut self.unanswered_dials.lock())
+    }
+
+    /// Returns the peers to which a connection or its TLS handshake has stalled, since this was last called.
+    pub fn take_stalled_peers(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.stalled_peers.lock())
+    }
+
+    pub(crate) fn note_stalled_peer(&self, address: &str) {
+        let mut stalled = self.stalled_peers.lock();
+        if stalled.len() < MOST_UNANSWERED_DIALS {
+            stalled.insert(address.to_owned());
+        }
     }
 
     fn note_failed_dial(&self, to: &str, error: &io::Error) {
@@ -233,14 +282,25 @@ impl Network {
         let links_in_use = self.mailboxes.links_in_use();
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
         let now = Instant::now();
-        for dials in self.dials.lock().values_mut() {
-            dials.retain(|_, Dialled { dial, last_used, .. }| {
-                let Some(Ok(Connection { link, pending })) = dial.peek() else { return dial.peek().is_none() };
-                if !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link)) {
+        for (lane, dials) in self.dials.lock().iter_mut() {
+            dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
+                let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
+                let Connection { link, pending } = connection;
+                // A starved caller may not have run since its dial ended.
+                let is_awaited = dial.strong_count() > Some(1);
+                if is_awaited || !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link))
+                {
                     *last_used = now;
                 }
-                if now.saturating_duration_since(*last_used) >= IDLE_TIMEOUT {
+                let idle_for = now.saturating_duration_since(*last_used);
+                let answer = last_call.take().filter(|(began, _)| began > last_used);
+                if idle_for >= IDLE_TIMEOUT || matches!(answer.and_then(|(_, it)| it.now_or_never()), Some(Ok(true))) {
                     link.close();
+                } else if *lane == Lane::Rows && idle_for >= ROWS_IDLE_TIMEOUT {
+                    // A peer that is starved or paused may not have read a query's last rows, and closing could lose them.
+                    let (connection, to) = (connection.clone(), to.clone());
+                    let call = async move { connection.call(&to, &AtWork(Vec::new())).await.is_ok() };
+                    *last_call = Some((now, tokio::spawn(call)));
                 }
                 !link.is_closed()
             });
@@ -254,7 +314,7 @@ impl Network {
         let mut due = Vec::new();
         let mut dials = self.dials.lock();
         let all = dials.iter_mut().flat_map(|(lane, dials)| dials.iter_mut().map(move |dialled| (*lane, dialled)));
-        for (lane, (address, Dialled { dial, last_used, last_checked })) in all {
+        for (lane, (address, Dialled { dial, last_used, last_checked, .. })) in all {
             let Some(Ok(connection)) = dial.peek() else { continue };
             let is_routine = lane != Lane::Control && *last_used > *last_checked && now >= *last_checked + routine;
             if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {
@@ -267,7 +327,7 @@ impl Network {
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
         let (link, mut reader) =
-            self.introduce_to(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
+            self.introduce_patiently(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

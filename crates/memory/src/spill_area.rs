@@ -1,32 +1,52 @@
-//! Where a process spills, and how much it may.
+//! Where a process spills, and whether that disk works.
 
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError};
 use nix::errno::Errno;
+use nix::sys::statvfs::statvfs;
 
-/// The disk's free space is looked at each time that spill files have grown by this much.
-pub(crate) const QUOTA_STRIDE: u64 = 64 << 20;
+use crate::disk_watch::{DiskWork, lacks_descriptors, note_failure, watched};
+use crate::spill_extents::Descriptors;
+use crate::spill_quota::SpillQuota;
+
+const LEAST_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
+/// One statement may need this many files at once, on the copies of one host.
+const LEAST_FREE_INODES: u64 = 64;
 
 /// The folder that a process spills in.
 pub(crate) struct SpillArea {
     pub(crate) dir: PathBuf,
-    pub(crate) used: AtomicU64,
+    pub(crate) quota: SpillQuota,
+    pub(crate) descriptors: Descriptors,
     /// Whether the disk has failed a spill since it was last tried.
     is_suspect: AtomicBool,
 }
 
 impl SpillArea {
     pub(crate) fn new(dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self { dir, used: AtomicU64::new(0), is_suspect: AtomicBool::new(false) })
+        Arc::new(Self {
+            dir,
+            quota: SpillQuota::default(),
+            descriptors: Descriptors::new(),
+            is_suspect: AtomicBool::new(false),
+        })
     }
 
     pub(crate) fn used(&self) -> u64 {
-        self.used.load(Relaxed)
+        self.quota.used()
+    }
+
+    pub(crate) fn read<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        self.observe(watched(DiskWork::Read, call))
+    }
+
+    pub(crate) fn write<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        self.observe(watched(DiskWork::Write, call))
     }
 
     /// A failing disk is a failure of the host, and no fault of the statement, which can be run again.
@@ -44,27 +64,35 @@ impl SpillArea {
         if !self.is_suspect.swap(false, Relaxed) {
             return Ok(());
         }
-        let try_the_disk = || {
-            let file = tempfile::tempfile_in(&self.dir)?;
-            file.write_all_at(&[0], 0)?;
-            file.sync_all()?;
-            file.read_exact_at(&mut [0], 0)
-        };
-        try_the_disk().or_else(|error| if is_disk_failure(&error) { Err(error) } else { Ok(()) })
+        self.write_and_read_back(true).or_else(|error| if is_disk_failure(&error) { Err(error) } else { Ok(()) })
     }
 
-    /// The quota: a process's spill files never take more than they leave free, so commits always have room.
-    pub(crate) fn check_quota(&self, before: u64, after: u64) -> Result<()> {
-        if before / QUOTA_STRIDE == after / QUOTA_STRIDE {
-            return Ok(());
+    /// A disk that is short of bytes fails no trial, since a rollback may cure that. One that has them and still takes no
+    /// file does, as when another program has used up its inodes.
+    pub(crate) fn try_the_disk(&self, flushes: bool) {
+        let trial = || {
+            let disk = watched(DiskWork::Read, || Ok(statvfs(&self.dir)?))?;
+            if disk.blocks_available() * disk.fragment_size() < LEAST_BYTES_FOR_A_TRIAL {
+                return Ok(());
+            }
+            // Some file systems do not count their inodes.
+            if disk.files() > 0 && disk.files_available() < LEAST_FREE_INODES {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.write_and_read_back(flushes)
+        };
+        if trial().is_err_and(|error| !lacks_descriptors(&error)) {
+            note_failure();
         }
-        let disk = nix::sys::statvfs::statvfs(&self.dir).map_err(io::Error::from)?;
-        if after <= disk.blocks_available() * disk.fragment_size() {
-            return Ok(());
+    }
+
+    fn write_and_read_back(&self, flushes: bool) -> io::Result<()> {
+        let file = watched(DiskWork::Write, || tempfile::tempfile_in(&self.dir))?;
+        watched(DiskWork::Write, || file.write_all_at(&[0], 0))?;
+        if flushes {
+            watched(DiskWork::Flush, || file.sync_data())?;
         }
-        Err(SqlError::new(SqlState::DISK_FULL, "temporary files exceed their quota")
-            .detail(format!("They take {} MiB on one segment, which is more than its disk has left.", after >> 20))
-            .hint("Filter earlier or select fewer columns, and check that no join lacks its condition."))
+        watched(DiskWork::Read, || file.read_exact_at(&mut [0], 0))
     }
 }
 

@@ -2,9 +2,9 @@
 //!
 //! A plan goes through these steps, in the order in which to read them:
 //!
-//! 1. [`constant_errors`] fails on the likes of `1/0`, [`calls_on_demand`] spares the calls of rows that are never read,
-//!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence
-//!    of subqueries on the rows around them.
+//! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
+//!    [`calls_on_demand`] spares the calls of rows that are never read, [`written_order`] gives the order of a subquery
+//!    to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -45,6 +45,7 @@ mod outline;
 mod path;
 mod place;
 mod planned;
+mod recursion_limits;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
@@ -64,7 +65,7 @@ pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
-pub use explain::explain;
+pub use explain::{Shown, explain};
 pub use explain_json::explain_as_json;
 pub use feedback::{Feedback, Trace};
 pub use observed::{Findings, Sensitivity, findings};
@@ -103,6 +104,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     constant_errors::check(&root, &outputs)?;
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
+    recursion_limits::end_recursions(&mut root, &mut columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);

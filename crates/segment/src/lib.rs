@@ -12,11 +12,12 @@
 //! | `compaction` | rewrites small, hollow and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
-//! | `probes`, `unreached`, `traffic` | checks that this host can reach the others, and how fast |
+//! | `probes`, `unreached`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
 
+mod blocked;
 mod compaction;
 mod fetch;
 mod format;
@@ -52,7 +53,7 @@ use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 pub use storage::predates_first_release;
 pub use storage::{Identity, last_scrub, watermark_in};
 
-use crate::mirroring::{Mirror, MirrorWork, Offer};
+use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -84,6 +85,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
+    answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
@@ -104,21 +106,26 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
+    answer(&network, &server, |server, call: ListFiles| async move {
+        let folder = server.load_folder.clone();
+        copy::FolderThread::acquire().await.run(move || folder.list(&call.pattern)).await
+    });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)
     });
-    answer(&network, &server, move |server, call: Compact| compaction::compact(server, broker.clone(), call));
+    let lender = broker.clone();
+    answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
 
     let address = config.slot_address(host, slot);
     let listening = network.listen(&address).await;
     listening.map_err(|error| SqlError::from(error).context(format!("listening on {address}")))?;
     tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
     tokio::select! {
-        failure = upkeep::run(&server) => failure,
+        failure = upkeep::run(&server, &broker) => failure,
         never = server.probes.run(&server.peers) => Ok(never),
         never = server.unreached.run(&network, &directory) => Ok(never),
+        never = server.blocked.run(&network, &directory) => Ok(never),
         never = server.traffic.watch() => Ok(never),
     }
 }

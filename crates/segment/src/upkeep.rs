@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use model::{ByteSize, Result};
+use memory::Broker;
+use model::{ByteSize, Result, StorageId};
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -30,20 +31,21 @@ const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
 
 /// Returns only if the copy's folder or its log fails.
-pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
+pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallible> {
     tokio::select! {
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
         never = verify_after_start(server) => Ok(never),
         failure = scrub(server) => failure,
-        never = try_the_disk(server) => Ok(never),
+        never = try_the_disk(server, broker) => Ok(never),
+        never = memory::keep_watching(sleep) => Ok(never),
         failure = tidy(server) => failure,
         error = server.store.broken() => Err(error),
     }
 }
 
-/// Commits wait for a new mirror's manifest, so this never queues behind backfill.
+/// A new mirror can apply no commit without a manifest, so this never queues behind backfill.
 async fn keep_manifest_current(server: &Server) -> Infallible {
     loop {
         let _ = server.replica.subscribe().wait_for(|replica| replica.needs_manifest(server.store.applied())).await;
@@ -55,16 +57,26 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
 
 async fn adopt_a_manifest(server: &Server) -> bool {
     for place in server.peers.places() {
-        match server.fetcher.manifest_of(place).await {
-            Ok(Some(manifest)) if !server.replica.borrow().needs_manifest(manifest.applied()) => {
-                tracing::info!(host = %place.host, applied = %manifest.applied(), "took a manifest");
-                server.adopt(manifest);
-                return true;
+        let manifest = match server.fetcher.manifest_of(place).await {
+            Ok(Some(manifest)) => manifest,
+            Ok(None) => continue,
+            Err(error) => {
+                tracing::debug!(%error, "could not fetch a manifest");
+                continue;
             }
-            // The primary is only a flush away from the base, and the copies after it may take long not to answer.
-            Ok(Some(_)) if server.replica.borrow().membership().primary.is_some_and(|it| it.place == place) => break,
-            Ok(_) => {}
-            Err(error) => tracing::debug!(%error, "could not fetch a manifest"),
+        };
+        let applied = manifest.applied();
+        let replica = server.replica.borrow().clone();
+        let is_recent = !replica.needs_manifest(applied);
+        if replica.wants_manifest_at(applied, server.store.has_prepared())
+            && (is_recent || applied > server.store.applied())
+        {
+            tracing::info!(host = %place.host, %applied, "took a manifest");
+            server.adopt(manifest);
+        }
+        // The primary is only a flush away from the base, and the copies after it may take long not to answer.
+        if is_recent || replica.membership().primary.is_some_and(|it| it.place == place) {
+            return is_recent;
         }
     }
     false
@@ -187,26 +199,46 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
         sleep(LOOK_EVERY).await;
         let store = server.store.clone();
         let untidy = blocking(move || store.tidy().map(|()| store.untidy())).await?;
-        *server.untidy.lock() = untidy.into_iter().take(MOST_UNTIDY_REPORTED).collect();
+        *server.untidy.lock() = some_to_report(untidy);
     }
 }
 
-/// Makes trial flushes to measure the disk. A copy without a role has nothing else to flush, and giving it a role to
-/// find out whether its disk has recovered would hold up commits. A member also makes trial flushes after a slow one,
-/// to show quickly whether the slowness persists.
+/// The leader passes over some tables, such as those that were dropped and that a snapshot still sees. So that they cannot
+/// crowd the others out, half of the report is those that changed last, and the rest is drawn by lot.
+fn some_to_report(mut untidy: Vec<StorageId>) -> Vec<StorageId> {
+    let latest = untidy.len().min(MOST_UNTIDY_REPORTED / 2);
+    untidy[latest..].shuffle(&mut rand::rng());
+    untidy.truncate(MOST_UNTIDY_REPORTED);
+    untidy
+}
+
+/// Makes trial reads and writes, so that a disk which is stuck or failing shows while there is no work for it, and one that is
+/// well shows too: the leader relieves a host only if it knows the other hosts' disks to work.
 ///
-/// So does one that has had nothing to flush while transactions are open. They may be waiting for a slow host, which the
-/// leader relieves only if it knows the other hosts' disks to be quick.
-async fn try_the_disk(server: &Server) -> Infallible {
+/// Trials are frequent while the answer is awaited. A copy without a role gets one only when its disk has recovered. After
+/// a slow call or a failure, they show whether that persists. And open transactions may be waiting for a slow host.
+async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
+    let mut tried_at = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
         let files = server.store.files().clone();
-        let is_untried =
-            server.has_writers.load(Ordering::Relaxed) && !files.disk().has_flushed_within(LONGEST_UNTRIED);
-        if !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || is_untried {
-            // The disk keeps its own record of how it went.
-            let _ = blocking(move || Ok(files.try_a_flush()?)).await;
+        let is_due = tried_at.elapsed() >= server.trial_interval;
+        let is_in_doubt =
+            !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || memory::is_disk_in_doubt();
+        let is_awaited = is_due || server.has_writers.load(Ordering::Relaxed);
+        let flushes = is_in_doubt || (is_awaited && !files.disk().has_flushed_within(LONGEST_UNTRIED));
+        if !is_due && !flushes {
+            continue;
         }
+        tried_at = Instant::now();
+        let broker = broker.clone();
+        // The disk and its watch keep their own records of how it went.
+        let trial = move || {
+            files.try_a_read();
+            broker.try_spill_disk(false);
+            Ok(if flushes { files.try_a_flush() } else { Ok(()) }?)
+        };
+        let _ = blocking(trial).await;
     }
 }
 

@@ -3,13 +3,16 @@
 //! CREATE TABLE AS gives its columns these, and PL/pgSQL the fields of a record. A bound expression cannot tell: a cast
 //! that changes nothing binds to its operand, and a sum has a scale that nobody declared. So a modifier is worked out from
 //! the syntax, as each node is bound, and a query leaves those of its outputs with its columns.
+//!
+//! PostgreSQL fills a new table from a plan, in which constants have been folded. So there a CASE or COALESCE has the
+//! modifier of the branches that are left. That is the *folded* modifier, and a view or a UNION does not see it.
 
 use std::collections::HashMap;
 use std::ptr::from_ref;
 
-use expr::Expr;
+use expr::{Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::Type;
+use model::{Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
@@ -20,10 +23,32 @@ use crate::type_name;
 pub(crate) struct Modifiers {
     /// By the addresses of the nodes. Binding a node overwrites whatever another left at its address.
     of_nodes: HashMap<*const ast::Expr, Modifier>,
+    folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
+    /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
+    folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
     /// That of the first output of the subquery that was bound last.
     pub of_subquery: Option<Modifier>,
+    folded_of_subquery: Option<Modifier>,
     /// That of the field that was last taken from a row.
     pub of_field: Option<Modifier>,
+}
+
+impl Modifiers {
+    pub fn set_folded(&mut self, column: Column, folded: Option<Modifier>, is_merged: bool) {
+        match folded {
+            Some(folded) => self.folded_of_columns.insert(column.id, (folded, is_merged)),
+            None => self.folded_of_columns.remove(&column.id),
+        };
+    }
+
+    pub fn note_subquery(&mut self, first: Option<Column>) {
+        self.folded_of_subquery = first.and_then(|column| Some(self.folded_of_columns.get(&column.id)?.0));
+    }
+
+    /// What an outer query sees of the column's.
+    pub fn folded(&self, column: Column) -> Option<Modifier> {
+        self.folded_of_columns.get(&column.id).filter(|(_, is_merged)| *is_merged).map(|(folded, _)| *folded)
+    }
 }
 
 /// Where several values meet, a modifier is kept only if all have the same.
@@ -38,13 +63,105 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
     (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
 }
 
+/// A call may be bound to a constant that PostgreSQL does not fold, as `current_user` is. A modifier that is wrongly
+/// kept would round later rows, so no call is trusted.
+fn calls_nothing(node: &ast::Expr) -> bool {
+    use ast::Expr as Node;
+    match node {
+        Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
+        Node::Cast(operand, _) | Node::Prefix(_, operand) | Node::Not(operand) => calls_nothing(operand),
+        Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => calls_nothing(operand),
+        Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => {
+            calls_nothing(left) && calls_nothing(right)
+        }
+        Node::And(operands) | Node::Or(operands) => operands.iter().all(calls_nothing),
+        Node::Between { value, low, high, .. } => [value, low, high].into_iter().all(|it| calls_nothing(it)),
+        Node::InList { value, items, .. } => calls_nothing(value) && items.iter().all(calls_nothing),
+        Node::Call(call) => matches!(&*call.name, "coalesce" | "nullif") && call.args.iter().all(calls_nothing),
+        _ => false,
+    }
+}
+
 impl Binder<'_> {
     /// Call once a node and its operands have been bound.
     pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr) {
-        match self.derive_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
+        match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
             Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
             None => self.modifiers.of_nodes.remove(&from_ref(node)),
         };
+        match self.derive_folded_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
+            Some(modifier) => self.modifiers.folded_of_nodes.insert(node, modifier),
+            None => self.modifiers.folded_of_nodes.remove(&from_ref(node)),
+        };
+    }
+
+    pub fn folded_modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
+        self.modifiers.folded_of_nodes.get(&from_ref(node)).copied().or_else(|| self.modifier_of(node))
+    }
+
+    /// Gives a statement's outputs their folded modifiers.
+    pub fn fold_modifiers(&mut self, outputs: &[(String, Expr)]) {
+        for column in outputs.iter().filter_map(|(_, output)| output.as_column()) {
+            if let Some((folded, _)) = self.modifiers.folded_of_columns.get(&column.id) {
+                self.columns.set_modifier(column, Some(*folded));
+            }
+        }
+    }
+
+    fn derive_folded_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
+        let mut live = Vec::new();
+        match (node, value) {
+            (ast::Expr::Column(_), Expr::Column(column)) => return self.modifiers.folded(*column),
+            (ast::Expr::Case { operand, branches, otherwise }, Expr::Case { branches: bound, .. })
+                if branches.len() == bound.len() =>
+            {
+                let mut last = otherwise.as_deref();
+                // Most have no modifier to gain, and their conditions need not be computed.
+                branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.folded_modifier_of(it))?;
+                for ((when, then), (condition, _)) in branches.iter().zip(bound) {
+                    match self.folded(when, condition).filter(|_| operand.as_deref().is_none_or(calls_nothing)) {
+                        None => live.push(then),
+                        Some(Value::Bool(true)) => {
+                            last = Some(then);
+                            break;
+                        }
+                        Some(_) => {}
+                    }
+                }
+                live.push(last?);
+            }
+            (ast::Expr::Call(call), Expr::Coalesce(bound))
+                if call.name == "coalesce" && call.args.len() == bound.len() =>
+            {
+                call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
+                for (arg, bound) in call.args.iter().zip(bound) {
+                    let constant = self.folded(arg, bound);
+                    live.extend((constant != Some(Value::Null)).then_some(arg));
+                    if constant.is_some_and(|constant| !constant.is_null()) {
+                        break;
+                    }
+                }
+            }
+            (ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_), _) => return self.modifiers.folded_of_subquery,
+            _ => return self.derive_modifier(node, value, Self::folded_modifier_of),
+        }
+        agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
+    }
+
+    /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
+    fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
+        let mut is_immutable = calls_nothing(node) && !value.is_volatile();
+        value.visit(&mut |part| {
+            is_immutable &= match part {
+                Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => false,
+                Expr::Literal(..) | Expr::Column(_) => true,
+                _ => part.children().iter().all(|operand| operand.ty() != Type::TimestampTz),
+            };
+        });
+        match is_immutable.then(|| expr::simplify(value.clone(), self.environment.context()))? {
+            Expr::Literal(constant, _) => Some(constant),
+            _ => None,
+        }
     }
 
     pub fn modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
@@ -66,9 +183,14 @@ impl Binder<'_> {
         self.calls.variables.list[variable].types.get(field).map(|declared| (declared.ty, declared.second_digits))
     }
 
-    fn derive_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
+    fn derive_modifier(
+        &self,
+        node: &ast::Expr,
+        value: &Expr,
+        of_operand: fn(&Self, &ast::Expr) -> Option<Modifier>,
+    ) -> Option<Modifier> {
         use ast::Expr as Node;
-        let of = |operand| self.modifier_of(operand);
+        let of = |operand| of_operand(self, operand);
         match node {
             Node::Column(_) if value.as_column().is_some() => self.modifier_of_column(value),
             Node::Column(name) => {
@@ -96,7 +218,7 @@ impl Binder<'_> {
                 (
                     "current_timestamp" | "localtimestamp" | "localtime",
                     [Node::Literal(ast::Literal::Number(digits))],
-                ) => Some((value.ty(), digits.parse().ok().filter(|digits| *digits < 6))),
+                ) => Some((value.ty(), digits.parse().ok().and_then(type_name::second_digits))),
                 _ => None,
             },
             _ => None,

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
-use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use model::version::{self, FormatVersion};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Field, Source, WholeRow};
+use crate::scope::{Field, RowReading, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 
@@ -19,6 +20,10 @@ pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 #[derive(Default)]
 pub(crate) struct Usage {
     pub columns: HashSet<ColumnId>,
+    /// Whether a view has read a relation that the user may not.
+    pub has_hidden_rows: bool,
+    /// Each relation that has been named, and the role by whose right it is read.
+    pub relations: Vec<(ObjectId, RoleId)>,
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
@@ -41,6 +46,10 @@ pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
     }
     let partitioning = Partitioning { partitions: Vec::new(), branches: Vec::new(), ..table.partitioning.clone() };
     Arc::new(Table { partitioning, ..Table::clone(table) })
+}
+
+pub(crate) fn have_types_of(fields: &[Field], view: &View) -> bool {
+    fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
 }
 
 impl Binder<'_> {
@@ -80,6 +89,7 @@ impl Binder<'_> {
 
     /// For any purpose but to read it, so a system relation is refused.
     pub fn find_relation(&self, name: &[String]) -> Result<Option<Relation>> {
+        memory::checkpoint();
         for candidate in self.candidates(name)? {
             if let Some(relation) = self.catalog.find(&candidate) {
                 return Ok(Some(relation.clone()));
@@ -157,6 +167,7 @@ impl Binder<'_> {
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
+        self.usage.relations.push((relation.id(), self.reader()));
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
                 self.read_external(table, external, alias)?
@@ -202,7 +213,11 @@ impl Binder<'_> {
         }
         columns.push((segment_id, ScanColumn::SegmentId));
         let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
-        if table.partitioning.is_declared() || self.catalog.partition(table.id).is_some() {
+        // An earlier build could not read a view that names the `tableoid` of any other table.
+        if table.partitioning.is_declared()
+            || self.catalog.partition(table.id).is_some()
+            || version::allows(FormatVersion::V3)
+        {
             let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
             columns.push((column, ScanColumn::PartitionId));
             hidden.push(Field { name: "tableoid".to_owned(), column });
@@ -215,14 +230,26 @@ impl Binder<'_> {
     }
 
     /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
-    pub fn lock_rows_of(&mut self, from: &Logical) {
+    /// `named` are the relations that FROM has led to. UPDATE on each is asked of the role that reads it.
+    pub fn lock_rows_of(&mut self, from: &Logical, named: &[(ObjectId, RoleId)]) {
+        let mut tables = Vec::new();
         from.visit(&mut |node| {
             if let Logical::Scan(scan) = node {
-                self.require_on_rows(scan.table.id, Privileges::UPDATE);
-                self.lock(scan.table.id, LockMode::Modify);
-                self.locks_rows = true;
+                tables.push(scan.table.id);
             }
         });
+        for &(relation, role) in named {
+            if tables.contains(&relation) || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
+                self.require_on_rows_of(role, relation, Privileges::UPDATE);
+            }
+        }
+        for table in tables {
+            if named.iter().all(|(relation, _)| *relation != table) {
+                self.require_on_rows(table, Privileges::UPDATE);
+            }
+            self.lock(table, LockMode::Modify);
+            self.locks_rows = true;
+        }
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {
@@ -234,7 +261,14 @@ impl Binder<'_> {
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
-        let rows = self.apart(|binder| binder.unrecorded(bind));
+        let outer_reading = std::mem::take(&mut self.row_reading);
+        let mut rows = self.apart(|binder| binder.unrecorded(bind));
+        let has_its_types = |(_, fields): &(Logical, Vec<Field>)| have_types_of(fields, view);
+        if self.row_reading == RowReading::Current && !rows.as_ref().is_ok_and(has_its_types) {
+            self.row_reading = RowReading::Earlier;
+            rows = self.apart(|binder| binder.unrecorded(bind)).ok().filter(has_its_types).map_or(rows, Ok);
+        }
+        self.row_reading = outer_reading;
         self.views.pop();
         rows
     }

@@ -12,13 +12,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use memory::{DiskWork, KEPT_FOR_LOGS_BYTES, watched};
 use parking_lot::Mutex;
 
 use crate::settings::Medium;
 
 /// Less than this will not hold one more file of a load.
-const LEAST_FREE_BYTES: u64 = 64 << 20;
-const KEPT_FOR_LOGS_BYTES: u64 = LEAST_FREE_BYTES / 2;
+const LEAST_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
 /// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
@@ -111,15 +111,19 @@ impl Disk {
     fn timed(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let began = Instant::now();
         self.record.lock().under_way.push(began);
-        let result = self.observe(flush());
+        let result = self.observe(watched(DiskWork::Flush, flush));
         let mut record = self.record.lock();
         let this = record.under_way.iter().position(|other| *other == began);
         record.under_way.swap_remove(this.expect("only this call removes what it added"));
         result.map(|()| record.note_flush(began, Instant::now()))
     }
 
+    pub(crate) fn write<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.observe(watched(DiskWork::Write, call))
+    }
+
     /// Notes the result of a write. A lack of space is left to [`Disk::examine`], since a rollback may cure it.
-    pub(crate) fn observe<T>(&self, result: io::Result<T>) -> io::Result<T> {
+    fn observe<T>(&self, result: io::Result<T>) -> io::Result<T> {
         if result.as_ref().is_err_and(|error| error.kind() != ErrorKind::StorageFull) {
             self.record.lock().last_failure = Some(Instant::now());
         }
@@ -147,6 +151,11 @@ pub(crate) fn check_room_to_log(log: &Path, bytes: u64) -> io::Result<()> {
     require_free(log, ROOM_PER_LOGGED_BYTE * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
 }
 
+/// The same for another copy's log, which is on the disk already.
+pub(crate) fn check_room_to_adopt(log: &Path, bytes: u64) -> io::Result<()> {
+    if bytes <= SHORT_RECORD_BYTES { Ok(()) } else { require_free(log, 2 * bytes + KEPT_FOR_SHORT_RECORDS_BYTES) }
+}
+
 fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
     if free_bytes(path)? < bytes {
         return Err(io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device"));
@@ -155,7 +164,7 @@ fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
 }
 
 fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let space = nix::sys::statvfs::statvfs(folder)?;
+    let space = watched(DiskWork::Read, || Ok(nix::sys::statvfs::statvfs(folder)?))?;
     Ok(space.blocks_available() * space.fragment_size())
 }
 

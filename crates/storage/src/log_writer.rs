@@ -18,12 +18,12 @@ use tokio::sync::watch;
 
 use crate::log::{End, Record};
 use crate::recovery::Extent;
-use crate::{Files, disk};
+use crate::{Files, Settings, disk};
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
 const LINGER: Duration = Duration::from_millis(100);
-/// A checkpoint is flushed in steps of this size, so that writing a long one is not taken for a stuck disk.
-const CHECKPOINT_STEP_BYTES: u64 = 16 << 20;
+/// Records are flushed in steps of this size, so that a long checkpoint or write set is not taken for a stuck disk.
+const STEP_BYTES: u64 = 16 << 20;
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 /// How long a log is not due for a rewrite, after there was no room for one.
 const REWRITE_PUT_OFF_FOR: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ pub(crate) struct Progress {
     pub flushed: (u64, End),
     pub busy_since: Option<Instant>,
     pub is_due_for_rewrite: bool,
-    /// The sum of all the steps in which long checkpoints have been flushed.
+    /// The sum of all the steps in which long checkpoints and write sets have been flushed.
     pub stepped_bytes: u64,
     /// The last write's error. A full disk is retried, and success clears the error. Any other error ends the thread.
     pub error: Option<SqlError>,
@@ -70,11 +70,12 @@ impl LogWriter {
         from: Result<Extent, Vec<Record>>,
         applied: CommitNumber,
         files: Arc<Files>,
-        short_tail_bytes: u64,
+        settings: &Settings,
     ) -> Result<(LogWriter, LogTask)> {
+        let Settings { short_tail_bytes, part_bytes, .. } = *settings;
         let mut log = match from {
-            Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent)?,
-            Err(checkpoint) => OpenLog::create(path, &checkpoint, &files, &|_| {})?,
+            Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent, part_bytes)?,
+            Err(checkpoint) => OpenLog::create(path, &checkpoint, part_bytes, &files, &|_| {})?,
         };
         // The last process may have written records without flushing them, and they are about to be called durable.
         log.cut_to_end()?;
@@ -198,36 +199,31 @@ struct OpenLog {
     file: File,
     inode: u64,
     extent: Extent,
+    part_bytes: usize,
 }
 
 impl OpenLog {
-    fn new(path: &Path, file: File, extent: Extent) -> io::Result<OpenLog> {
-        Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent })
+    fn new(path: &Path, file: File, extent: Extent, part_bytes: usize) -> io::Result<OpenLog> {
+        Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent, part_bytes })
     }
 
-    fn create(path: &Path, records: &[Record], files: &Files, note_step: &dyn Fn(u64)) -> io::Result<OpenLog> {
+    fn create(
+        path: &Path,
+        records: &[Record],
+        part_bytes: usize,
+        files: &Files,
+        note_step: &dyn Fn(u64),
+    ) -> io::Result<OpenLog> {
         let draft = path.with_extension("new");
         let file = File::create(&draft)?;
         let mut end = End::default();
-        let mut out = BufWriter::with_capacity(64 << 10, &file);
-        let mut flushed_to = 0;
-        for record in records {
-            end.write(&mut out, record)?;
-            if end.offset - flushed_to >= CHECKPOINT_STEP_BYTES {
-                out.flush()?;
-                files.disk().flush(&file)?;
-                note_step(end.offset - flushed_to);
-                flushed_to = end.offset;
-            }
-        }
-        out.flush()?;
-        drop(out);
+        write_records(&file, &mut end, records, part_bytes, files, note_step)?;
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
         // Otherwise a power cut could bring the old log back, without what is appended to the new.
         files.disk().flush_folder(path.parent().unwrap_or(path))?;
-        OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end })
+        OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end }, part_bytes)
     }
 
     /// A checkpoint is measured only where there is no room for one as long as the log. Writing it meets any other error.
@@ -251,7 +247,7 @@ impl OpenLog {
                 Work::PutOff => {}
                 Work::Rewrite(records) | Work::RewriteIfRoom(records) => {
                     self.check_name()?;
-                    let created = OpenLog::create(&self.path, records, files, note_step);
+                    let created = OpenLog::create(&self.path, records, self.part_bytes, files, note_step);
                     // A draft that did not fit would keep every byte that the disk had left.
                     *self = created.inspect_err(|_| drop(fs::remove_file(self.path.with_extension("new"))))?;
                     appended.clear();
@@ -260,7 +256,9 @@ impl OpenLog {
         }
         let mut end = self.extent.end;
         // This is the flush that makes a prepared transaction survive a power cut.
-        match write_records(&self.file, &mut end, appended).and_then(|()| files.disk().flush(&self.file)) {
+        match write_records(&self.file, &mut end, appended, self.part_bytes, files, note_step)
+            .and_then(|()| files.disk().flush(&self.file))
+        {
             Ok(()) => self.extent.end = end,
             Err(error) => return self.cut_to_end().and(Err(error)),
         }
@@ -282,9 +280,35 @@ impl OpenLog {
     }
 }
 
-fn write_records<'a>(file: &File, end: &mut End, records: impl IntoIterator<Item = &'a Record>) -> io::Result<()> {
+fn write_records<'a>(
+    file: &File,
+    end: &mut End,
+    records: impl IntoIterator<Item = &'a Record>,
+    part_bytes: usize,
+    files: &Files,
+    note_step: &dyn Fn(u64),
+) -> io::Result<()> {
     let mut out = BufWriter::with_capacity(64 << 10, file);
-    records.into_iter().try_for_each(|record| end.write(&mut out, record))?;
+    let mut flushed_to = end.offset;
+    let mut write = |record: &Record| {
+        end.write(&mut out, record)?;
+        if end.offset - flushed_to >= STEP_BYTES {
+            out.flush()?;
+            files.disk().flush(file)?;
+            note_step(end.offset - flushed_to);
+            flushed_to = end.offset;
+        }
+        io::Result::Ok(())
+    };
+    for record in records {
+        if let Record::Prepared(writes) = record
+            && let Some(mut parts) = writes.parts(part_bytes)
+        {
+            parts.try_for_each(|part| write(&Record::PreparedPart(part)))?;
+        } else {
+            write(record)?;
+        }
+    }
     out.flush()
 }
 

@@ -114,6 +114,8 @@ pub(crate) struct Manifest {
     /// The transaction that committed as `applied`.
     pub last_txn: Option<TxnId>,
     pub horizon: CommitNumber,
+    /// No entry is left that a commit up to this removed. A copy that is behind applies commits below its horizon.
+    forgotten_through: CommitNumber,
     tables: BTreeMap<StorageId, Table>,
 }
 
@@ -124,6 +126,10 @@ impl Manifest {
 
     pub fn entries_of(&self, storage: StorageId) -> &[Entry] {
         self.tables.get(&storage).map_or(&[], |table| &table.entries)
+    }
+
+    pub fn last_change_of(&self, storage: StorageId) -> Option<CommitNumber> {
+        self.tables.get(&storage).map(|table| table.last_change)
     }
 
     pub fn entry(&self, storage: StorageId, file: FileId) -> Option<&Entry> {
@@ -194,11 +200,12 @@ impl Manifest {
         for storage in dropped {
             self.tables.remove(storage);
         }
-        if horizon <= self.horizon {
-            return;
+        self.horizon = self.horizon.max(horizon);
+        let through = self.horizon.min(self.applied);
+        if through > self.forgotten_through {
+            self.forgotten_through = through;
+            self.tables.values_mut().for_each(|table| table.forget_removed(through));
         }
-        self.horizon = horizon;
-        self.tables.values_mut().for_each(|table| table.forget_removed(horizon));
     }
 }
 

@@ -29,7 +29,7 @@ fn null_value(what: &str) -> SqlError {
 impl Interpreter<'_> {
     fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
         on_a_deep_stack(self.memory(), async move {
-            self.tick().await?;
+            self.host.runtime().watch(memory::pause)?;
             for step in steps {
                 match self.step(&step.statement).await {
                     Ok(Flow::Next) => {}
@@ -39,10 +39,6 @@ impl Interpreter<'_> {
             }
             Ok(Flow::Next)
         })
-    }
-
-    async fn tick(&mut self) -> Result<()> {
-        if self.host.runtime().step()? { self.host.pause().await } else { Ok(()) }
     }
 
     /// Only the innermost place is kept.
@@ -137,7 +133,7 @@ impl Interpreter<'_> {
         let (content, types) = match kind {
             Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
                 (Err(error), Some(table)) => row(sql::column_types(&*evaluator, table).map_err(|_| error)?),
-                (declared, _) => scalar(declared?),
+                (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(&*evaluator, error))?),
             },
             Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => scalar(
                 *self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?,

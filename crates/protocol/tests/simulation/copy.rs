@@ -156,7 +156,7 @@ impl Process {
                 context.send(self.node(), envelope.from, Message::Report(call, report));
             }
             Message::Manifest(other) if other.applied() > self.store.applied() => {
-                if !self.replica.needs_manifest(other.applied()) {
+                if self.replica.wants_manifest_at(other.applied(), !self.store.image.prepared.is_empty()) {
                     self.store.image.chain = other.chain;
                     self.has_gaps = true;
                 }
@@ -279,6 +279,8 @@ impl Process {
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,
+            disk_trouble: context.failing_disks.get(&here).map(|since| context.now - *since),
+            blocked: context.blocked_links.iter().filter(|(from, _)| *from == here).map(|(_, to)| *to).collect(),
         })
     }
 
@@ -287,7 +289,7 @@ impl Process {
             Message::Run(stamp) => self.run(context, disk, request.from, stamp),
             Message::Prepare(call) => self.prepare(context, disk, request.from, call),
             Message::Mirror(txn, epoch, writes) => {
-                let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
+                let readiness = self.replica.may_mirror(*txn, *epoch);
                 if readiness != Readiness::Ready {
                     return readiness;
                 }
@@ -303,7 +305,7 @@ impl Process {
                 self.accept(context, disk, request.from, (*txn, *epoch), writes)
             }
             Message::MirrorWork(txn, epoch, after, changes) => {
-                let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
+                let readiness = self.replica.may_mirror(*txn, *epoch);
                 if readiness != Readiness::Ready {
                     return readiness;
                 }

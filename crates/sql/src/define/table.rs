@@ -37,6 +37,15 @@ pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) ->
     }
 }
 
+/// A table is not in the catalog while its defaults are bound.
+fn refuse_own_name(table: &QualifiedName, error: SqlError) -> SqlError {
+    let is_missing = |name: &str| expr::no_such_object(model::Registry::Class, name).message == error.message;
+    match is_missing(&table.name) || is_missing(&format!("{}.{}", table.schema, table.name)) {
+        true => SqlError::unsupported("a default that names its own table").hint("Set it with ALTER TABLE."),
+        false => error,
+    }
+}
+
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
     if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
@@ -123,6 +132,9 @@ impl Binder<'_> {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
+                if *with_data {
+                    self.fold_modifiers(&rows.outputs);
+                }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
                     statement => Ok(statement),
@@ -193,15 +205,22 @@ impl Binder<'_> {
         let mut table = Self::empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
         table.segments = self.environment.new_table_segments();
         let mut constraints = Vec::new();
+        let mut defaults = Vec::new();
         for element in elements {
             match element {
                 TableElement::Column(column) => {
-                    self.add_column(&mut table, column)?;
+                    defaults.extend(column.default.as_ref().map(|default| (table.columns.len(), default)));
+                    self.add_column_with(&mut table, column, None)?;
                     constraints.extend(&column.constraints);
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
                 TableElement::Like(model, including) => self.add_like(&mut table, model, *including)?,
             }
+        }
+        // A default may name the sequence of any column.
+        for (position, default) in defaults {
+            let default = self.define_default(&table.columns[position], Some(default));
+            table.columns[position].default = default.map_err(|error| refuse_own_name(&table.name, error))?;
         }
         if table.columns.is_empty() {
             return Err(SqlError::unsupported("a table without columns"));
@@ -252,8 +271,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, ref sequence, constraints: _ } =
-            definition;
+        self.add_column_with(table, definition, definition.default.as_ref())
+    }
+
+    fn add_column_with(
+        &mut self,
+        table: &mut Table,
+        definition: &ColumnDefinition,
+        default: Option<&crate::ast::Expr>,
+    ) -> Result<()> {
+        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref sequence, .. } = definition;
         check_column_type(ty)?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
@@ -265,7 +292,7 @@ impl Binder<'_> {
         let number = table.next_column;
         let name = name.clone();
         let mut column = TableColumn { number, name, ty, second_digits, not_null, default: None, missing: Value::Null };
-        column.default = self.define_default(&column, default.as_ref())?;
+        column.default = self.define_default(&column, default)?;
         table.columns.push(column);
         table.next_column = number.next();
         sequence.as_ref().map_or(Ok(()), |sequence| self.add_sequence(table, table.columns.len() - 1, sequence))

@@ -69,6 +69,10 @@ impl Targets {
         }
     }
 
+    pub fn sort_keys(&self) -> Vec<Expr> {
+        self.order_by.iter().map(|key| key.sort_key(&self.exprs).expr).collect()
+    }
+
     fn is_key(&self, target: usize) -> bool {
         let is_distinguished = match &self.distinct {
             Distinct::No => false,
@@ -196,7 +200,9 @@ impl Binder<'_> {
             }
             None => {
                 let expr = self.scalar(item)?;
-                targets.exprs.iter().position(|existing| *existing == expr).unwrap_or_else(|| {
+                let has_subquery = self.has_deferred(&expr);
+                let is_it = |existing: &Expr| *existing == expr || has_subquery && self.means_the_same(existing, &expr);
+                targets.exprs.iter().position(is_it).unwrap_or_else(|| {
                     targets.exprs.push(expr);
                     targets.exprs.len() - 1
                 })

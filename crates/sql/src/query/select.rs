@@ -20,13 +20,34 @@ use crate::syntax::{ast, syntax_error};
 const MAX_OUTPUTS: usize = 1664;
 
 type Outputs = Vec<(String, Expr)>;
+/// That of an output as it is written, and once its constants have been folded.
+type BothModifiers = (Option<Modifier>, Option<Modifier>);
+
+/// Puts windows in the order in which PostgreSQL computes them, since each takes its peers as the one before left them.
+/// It numbers the keys as it meets them: in ORDER BY, GROUP BY, the WINDOW clause and then the calls. The window with the
+/// later key comes first, and one whose keys begin another's comes after that.
+fn sort_windows(level: &mut Level, mut met: Vec<Expr>) {
+    let Level { windows, keys_of_named_windows, .. } = level;
+    met.extend(std::mem::take(keys_of_named_windows).into_values().flatten());
+    for window in windows.iter() {
+        met.extend(window.order_by.iter().map(|key| &key.expr).chain(&window.partition_by).cloned());
+    }
+    let number = |key: &Expr| met.iter().position(|other| other == key);
+    windows.sort_by_cached_key(|window| {
+        let partition_by = window.partition_by.iter().map(|key| (number(key), false, false));
+        let order_by = window.order_by.iter().map(|key| (number(&key.expr), key.descending, key.nulls_first));
+        std::cmp::Reverse(partition_by.chain(order_by).collect::<Vec<_>>())
+    });
+}
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
+            let earlier = binder.usage.relations.len();
             let plan = binder.cross_join_items(None, &select.from)?;
             if select.locks_rows {
-                binder.lock_rows_of(&plan);
+                let named = binder.usage.relations[earlier..].to_vec();
+                binder.lock_rows_of(&plan, &named);
             }
             let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 
@@ -42,12 +63,14 @@ impl Binder<'_> {
                 return Err(error);
             }
             binder.record_used_windows(select);
+            let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
+            sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());
 
             let Level {
                 sources,
                 aggregates,
                 direct_arguments,
-                groupings,
+                mut groupings,
                 merged_columns,
                 mut windows,
                 mut sets,
@@ -56,8 +79,14 @@ impl Binder<'_> {
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
-            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
             let counts_rows = having.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
+            let is_simple = group_by.is_none()
+                && !counts_rows
+                && windows.is_empty()
+                && sets.is_empty()
+                && ordering.is_empty()
+                && select.distinct.is_none();
+            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
             if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
                 // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
                 for output in &mut targets.exprs {
@@ -69,6 +98,11 @@ impl Binder<'_> {
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan, &mut binder.columns))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();
+                let later = (targets.exprs.iter_mut().chain(&mut having))
+                    .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
+                    .chain(sets.iter_mut().flat_map(Set::exprs_mut))
+                    .chain(groupings.iter_mut().flat_map(|(_, args)| args));
+                binder.recognize_keys(&group_by, later);
                 // As in PostgreSQL, a set that rows are grouped by is expanded before they are.
                 let in_keys = binder.take_sets_of(group_by.exprs(), &mut sets);
                 plan = binder.plan_nested_sets(plan, in_keys)?;
@@ -96,8 +130,11 @@ impl Binder<'_> {
             }
             let rows = binder.deliver(plan, targets, ordering)?;
             // An output may be a column of FROM, of which nothing else can be seen from here on.
-            for ((_, output), modifier) in rows.outputs.iter().zip(modifiers) {
-                output.as_column().inspect(|column| binder.columns.set_modifier(*column, modifier));
+            for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
+                if let Some(column) = output.as_column() {
+                    binder.columns.set_modifier(column, modifier);
+                    binder.modifiers.set_folded(column, folded.filter(|it| Some(*it) != modifier), is_simple);
+                }
             }
             Ok(rows)
         })
@@ -123,7 +160,7 @@ impl Binder<'_> {
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
     pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
         let (mut outputs, modifiers) = self.select_list(items)?;
-        for ((name, output), modifier) in outputs.iter_mut().zip(modifiers) {
+        for ((name, output), (modifier, _)) in outputs.iter_mut().zip(modifiers) {
             if self.modifier_of_column(output) != modifier {
                 let column = self.column_for(name.clone(), output);
                 self.columns.set_modifier(column, modifier);
@@ -134,7 +171,7 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Option<Modifier>>)> {
+    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {
@@ -142,21 +179,21 @@ impl Binder<'_> {
                 let fields = self.wildcard(item, qualifier)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
-                    Expr::Column(column) => self.columns.modifier(*column),
-                    _ => self.modifier_of_variable(record?, field),
+                    Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
+                    _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None),
                 }));
                 outputs.extend(fields);
             } else if is_expansion(item) {
                 for (name, value, modifier) in self.expansion(item)? {
                     outputs.push((name, value));
-                    modifiers.push(modifier);
+                    modifiers.push((modifier, None));
                 }
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
                 outputs.push((name, bound));
-                modifiers.push(self.modifier_of(item));
+                modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
