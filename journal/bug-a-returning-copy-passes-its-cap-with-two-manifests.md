@@ -9,3 +9,4 @@
 **Tests.** `a_fetched_manifest_takes_no_memory_for_the_files_and_deletes_that_the_copy_has`, and `bench/robustness/limits.py files`, which found it.
 
 **Cost.** A look-up for each entry after each 2 MiB of the log, and a comparison of each delete. Two manifests that have nothing in common are still both held.
+With 148,000 files of a dropped table and 146,000 of a new one, which is where large loads are refused, the copy peaked at 189 MiB. The same with the reserve for small writes filled on both sides was not staged.
