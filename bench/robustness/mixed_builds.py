@@ -231,6 +231,8 @@ def statements(script):
 
 
 def answers(cluster, host, script):
+    """They end after a minute's statement, since the old program may never finish the rest either."""
+
     def answer(sql):
         with suppress(Exception):
             outcome = rig.attempt(db, sql)
@@ -238,7 +240,13 @@ def answers(cluster, host, script):
 
     with closing(cluster.connect(on=host)) as db:
         db.execute(f"CREATE SCHEMA {script.stem}; SET search_path = {script.stem}; SET statement_timeout = '1min'")
-        return [answer(sql) for sql in statements(script)]
+        found = []
+        for sql in statements(script):
+            began = time.monotonic()
+            found.append(answer(sql))
+            if time.monotonic() - began > 59:
+                break
+        return found
 
 
 def by_scripts(old, new, pattern):
