@@ -37,8 +37,16 @@ impl Binder<'_> {
                 let is_it = |it: &Arc<NamedPartition>| {
                     it.label.as_ref() == Some(label) || it.name == name || it.name.name == *label
                 };
-                let mut ids = children.iter().map(|(id, _)| *id);
-                (ids.find(|id| self.catalog.partition(*id).is_some_and(is_it)), format!("partition \"{label}\""))
+                let ids = children.iter().map(|(id, _)| *id);
+                let mut named = ids.filter(|id| self.catalog.partition(*id).is_some_and(is_it));
+                let found = named.next();
+                // The owner of any partition may give it a sibling's label or name.
+                if named.next().is_some() {
+                    let message = format!("partition \"{label}\" of relation \"{}\" is ambiguous", parent.name.name);
+                    let hint = "Name the partition by FOR (value).";
+                    return Err(SqlError::new(SqlState::AMBIGUOUS_ALIAS, message).hint(hint));
+                }
+                (found, format!("partition \"{label}\""))
             }
             Selector::Holding(written) => {
                 if written.len() != parent.key.len() {
