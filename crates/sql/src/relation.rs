@@ -22,7 +22,7 @@ pub(crate) struct Usage {
     pub columns: HashSet<ColumnId>,
     /// Whether a view has read a relation that the user may not.
     pub has_hidden_rows: bool,
-    /// Each relation that has been named, and the role by whose right it is read.
+    /// Each relation that a FOR UPDATE around it would reach, and the role by whose right it is read.
     pub relations: Vec<(ObjectId, RoleId)>,
 }
 
@@ -239,17 +239,23 @@ impl Binder<'_> {
             }
         });
         for &(relation, role) in named {
-            if tables.contains(&relation) || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
+            let is_scanned = tables.contains(&relation);
+            if is_scanned || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
                 self.require_on_rows_of(role, relation, Privileges::UPDATE);
             }
-        }
-        for table in tables {
-            if named.iter().all(|(relation, _)| *relation != table) {
-                self.require_on_rows(table, Privileges::UPDATE);
+            if is_scanned {
+                self.lock(relation, LockMode::Modify);
+                self.locks_rows = true;
             }
-            self.lock(table, LockMode::Modify);
-            self.locks_rows = true;
         }
+    }
+
+    /// Binds what an outer FOR UPDATE does not reach: a subquery in an expression, a WITH query or a function's body.
+    pub fn beyond_row_locks<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let earlier = self.usage.relations.len();
+        let bound = bind(self);
+        self.usage.relations.truncate(earlier);
+        bound
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

@@ -194,7 +194,7 @@ impl Binder<'_> {
         );
         let tables_before = self.calls.tables_read.len();
         self.calls.inlining.push(routine.id);
-        let rows = self.apart(|binder| binder.query(query));
+        let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.query(query)));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views) = outer;
 

@@ -31,7 +31,7 @@ impl Binder<'_> {
 
     fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
         self.check_subquery_is_allowed()?;
-        let rows = self.query(query)?;
+        let rows = self.beyond_row_locks(|binder| binder.query(query))?;
         let (plan, fields) = self.materialize(rows)?;
         self.modifiers.of_subquery = fields.first().and_then(|field| self.columns.modifier(field.column));
         self.modifiers.note_subquery(fields.first().map(|field| field.column));
