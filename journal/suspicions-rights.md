@@ -31,5 +31,21 @@ A second review attacked those fixes. It found two more routes, [through a close
 | EXPLAIN | Subqueries in LIMIT, conditions and series are not printed as values, nor are results in writes, WITH and MERGE. |
 
 As in PostgreSQL, a table that leaves a partitioned one keeps the checks that it had there, and they then run as its own owner. So whoever attaches
-or exchanges his table into another role's trusts her checks. A table's owner may split, rename, detach and drop partitions that are not hers;
+or exchanges his table into another role's trusts her checks. This was run on PostgreSQL 15 too: a superuser makes a partition of her table, she detaches it,
+and his `ALTER TYPE` or `INSERT` runs her check as him, on both. One step differs. PostgreSQL's ATTACH refuses a table that lacks her check, so he must first
+add it, which runs it as him. Ours adds it for him, and validates it as her. A table's owner may split, rename, detach and drop partitions that are not hers;
 she could read their rows and drop them all anyway. Row counts in EXPLAIN are not hidden.
+
+A third review found that [a call which no row needs tells its argument](bug-a-call-that-no-row-needs-tells-its-hidden-argument.md), that
+[a partition can take its sibling's label](bug-a-partition-takes-its-siblings-label.md), and that [FOR UPDATE asked too much](bug-for-update-asks-for-what-only-a-subquery-reads.md).
+It ran no code with another role's rights. These held:
+
+| Subject | What held |
+| --- | --- |
+| Portals | Nine statements, bound as one role and executed as another, both ways. As in PostgreSQL, tables go by the role at Bind, and interpreted functions by that at Execute. Unlike there, an inlined function's tables go by Bind too, and `pg_authid` by Execute. Neither gives a session what it could not have had by `RESET ROLE`. |
+| Calls | A subquery that is denied is never given to a function. A masked column's casts and calls for each row raise no error and no notice. |
+| System views | All 109 were searched for a marked value, while a superuser had it in tables, statistics, a setting, a cursor, a key's lock and a failed query, and after a SECURITY DEFINER function's EXECUTE had it in its text. |
+| Dumps | A superuser's `pg_dump` runs none of her code, and hostile labels restore as labels. The restore runs her checks as whoever loads the rows, as any COPY does. |
+| Renames | A superuser's rename of a column calls nothing in her views, and stores no hidden value in them. Views from an earlier build were not staged: `define_again` binds with no call made. |
+| Labels | A partition's owner cannot change the table's distribution or templates by a label. |
+| Advisory locks | Another session's cannot be freed, and one with a table's number does not lock the table. |

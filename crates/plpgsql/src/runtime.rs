@@ -35,12 +35,13 @@ struct Kept {
     notices: Vec<SqlError>,
     bytes: usize,
     is_full: bool,
+    is_silent: bool,
     memory: Reservation,
 }
 
 impl Kept {
     fn new(memory: &Account) -> Self {
-        Self { notices: Vec::new(), bytes: 0, is_full: false, memory: memory.reservation() }
+        Self { notices: Vec::new(), bytes: 0, is_full: false, is_silent: false, memory: memory.reservation() }
     }
 }
 
@@ -54,8 +55,8 @@ impl Notices {
         let mut kept = SqlError::new(notice.state, cut(&notice.message));
         kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
         kept = notice.hint.iter().fold(kept, |kept, hint| kept.hint(cut(hint)));
-        let Kept { notices, bytes, is_full, memory } = &mut *self.kept.lock();
-        if *is_full {
+        let Kept { notices, bytes, is_full, is_silent, memory } = &mut *self.kept.lock();
+        if *is_full || *is_silent {
             return;
         }
         let texts = kept.detail.iter().chain(&kept.hint);
@@ -66,6 +67,11 @@ impl Notices {
         } else {
             kept
         });
+    }
+
+    /// While silent, it drops what it is given. Returns whether it was. [`Self::take`] ends a silence that was abandoned.
+    pub fn set_silent(&self, is_silent: bool) -> bool {
+        std::mem::replace(&mut self.kept.lock().is_silent, is_silent)
     }
 
     /// Returns them with the reservation that accounts for them.

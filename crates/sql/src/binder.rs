@@ -292,8 +292,7 @@ impl<'a> Binder<'a> {
                 if !analyze {
                     self.locks.clear();
                 }
-                let has_hidden_argument = self.usage.has_hidden_rows && self.calls.has_result_of_rows;
-                let expressions = !has_hidden_argument && !self.calls.has_hidden_result;
+                let expressions = !self.has_hidden_constants();
                 Statement::Explain {
                     statement,
                     analyze: *analyze,
@@ -509,7 +508,7 @@ impl<'a> Binder<'a> {
                 self.record_evaluation(expr)?;
                 let mut expr = expr.clone();
                 self.prepared_literals.read(&mut expr)?;
-                self.evaluate_constant(expr).map(Some)
+                self.evaluate_constant(expr).map(Some).map_err(|error| self.without_hidden_values(error))
             }
             _ => Ok(None),
         }

@@ -30,6 +30,10 @@ pub trait Environment {
     fn is_restricted(&self) -> bool {
         false
     }
+    /// Whether the statement is run by a SECURITY DEFINER function, or by one that such a function has called.
+    fn is_in_security_definer(&self) -> bool {
+        false
+    }
     fn context(&self) -> &expr::Context;
     /// The role whose rights the statement has: `current_user`.
     fn current_role(&self) -> RoleId;

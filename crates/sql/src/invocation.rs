@@ -38,6 +38,8 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
+    pub is_silent: bool,
     /// For CALL, the position of the argument that stands for each output parameter.
     pub output_arguments: Vec<Option<usize>>,
     /// If this is set, the session runs it instead, and meets the call again in the next binding.

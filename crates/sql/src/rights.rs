@@ -94,6 +94,27 @@ impl Binder<'_> {
         self.require_on_schema(self.user(), &name.schema, Privileges::USAGE).is_ok()
     }
 
+    /// Whether a call that was made first may have put a value in the plan that the user could not get for herself.
+    pub fn has_hidden_constants(&self) -> bool {
+        self.calls.has_hidden_result || self.usage.has_hidden_rows && self.calls.has_result_of_rows
+    }
+
+    /// Whether a constant here may be one that the client is not to see. It is computed even if no row comes to need
+    /// it, as in a branch of a CASE that masks it, and so whatever that says must not reach the client.
+    pub fn may_have_hidden_value(&self) -> bool {
+        let is_anothers_text = self.is_in_stored_text() || !self.calls.inlining.is_empty();
+        self.environment.is_in_security_definer() || is_anothers_text && self.has_hidden_constants()
+    }
+
+    /// For the failure of a constant, whose message may quote the result of a call.
+    pub fn without_hidden_values(&self, error: SqlError) -> SqlError {
+        let is_about_value = matches!(&error.state.as_str()[..2], "0A" | "22" | "3F" | "42");
+        match is_about_value && !self.calls.answered.is_empty() && self.may_have_hidden_value() {
+            true => SqlError::new(error.state, "a constant is not valid, and is not shown since it may be hidden"),
+            false => error,
+        }
+    }
+
     pub fn require_owner(&self, object: ObjectId) -> Result<()> {
         match self.catalog.owns(self.user(), object) {
             true => Ok(()),

@@ -556,3 +556,100 @@ async fn greenplums_statements_are_for_the_owner_her_members_and_superusers() {
         }
     }
 }
+
+/// The notices and the error that a query is answered with.
+async fn messages_of(wire: &mut Wire, sql: &str) -> String {
+    wire.send('Q', format!("{sql}\0").as_bytes()).await;
+    let mut messages = String::new();
+    loop {
+        match wire.receive().await.expect("an open connection") {
+            ('Z', _) => return messages,
+            ('N' | 'E', body) => messages += &String::from_utf8_lossy(&body),
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_no_row_needs_tells_nobody_its_hidden_argument() {
+    let (cluster, admin, _ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE hidden AS SELECT text 'swordfish' AS word; CREATE TABLE t AS SELECT 1 AS n;
+            CREATE FUNCTION tell(text) RETURNS text STABLE LANGUAGE plpgsql
+                AS 'BEGIN RAISE NOTICE ''told %'', $1; RETURN $1; END';
+            CREATE FUNCTION inlined(text) RETURNS text STABLE LANGUAGE sql AS 'SELECT tell($1)';
+            CREATE VIEW masked AS SELECT CASE WHEN current_user = 'boss' THEN tell((TABLE hidden)) END;
+            CREATE VIEW whole AS SELECT n, inlined(tell((TABLE hidden))) FROM t;
+            CREATE VIEW part AS SELECT n FROM whole;
+            CREATE VIEW by_cast AS SELECT CASE WHEN n = 2 THEN tell((TABLE hidden))::regclass END FROM t;
+            CREATE VIEW by_limit AS SELECT CASE WHEN n = 2 THEN (TABLE t LIMIT tell((TABLE hidden))::int) END FROM t;
+            CREATE FUNCTION guarded(bool) RETURNS text SECURITY DEFINER LANGUAGE sql
+                AS 'SELECT tell((TABLE hidden)) FROM t WHERE $1';
+            CREATE FUNCTION greets() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN PERFORM tell(''hello''); END';
+            GRANT SELECT ON t, masked, part, by_cast, by_limit TO ann",
+        )
+        .await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    assert!(messages_of(&mut wire, "TABLE whole").await.contains("told swordfish"));
+    wire.query("SET SESSION AUTHORIZATION ann").await;
+    for sql in ["TABLE masked", "EXPLAIN TABLE masked", "TABLE part", "SELECT guarded(false)"] {
+        assert_eq!(messages_of(&mut wire, sql).await, "", "{sql}");
+    }
+    for sql in ["TABLE by_cast", "TABLE by_limit"] {
+        let messages = messages_of(&mut wire, sql).await;
+        assert!(!messages.contains("swordfish"), "{sql}: {messages}");
+    }
+    for sql in ["SELECT tell('hello') FROM part", "SELECT greets()"] {
+        assert!(messages_of(&mut wire, sql).await.contains("told hello"), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn for_update_asks_nothing_of_what_only_a_subquery_reads() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE codes AS SELECT 1 AS n; CREATE VIEW listed AS TABLE codes; GRANT SELECT ON codes, listed TO ann;
+            CREATE FUNCTION all_codes() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE listed'",
+        )
+        .await;
+    ann.run("CREATE TABLE hers AS SELECT 1 AS n; CREATE VIEW known AS SELECT n FROM hers WHERE n IN (TABLE listed)")
+        .await;
+    for from in [
+        "known",
+        "hers JOIN hers other ON other.n IN (TABLE codes)",
+        "(SELECT (TABLE listed) FROM hers) s",
+        "(WITH w AS (TABLE listed) SELECT n FROM hers JOIN w USING (n)) s",
+        "hers, all_codes()",
+    ] {
+        ann.run(&format!("BEGIN; SELECT FROM {from} FOR UPDATE")).await;
+        admin.run("BEGIN; SET LOCAL lock_timeout = '60s'; LOCK codes; SET LOCAL lock_timeout = '50ms'").await;
+        assert_eq!(state_of(&admin, "LOCK hers").await, "55P03", "{from}");
+        admin.run("ROLLBACK").await;
+        ann.run("ROLLBACK").await;
+    }
+    for from in ["hers, listed", "(TABLE codes) s", "known, codes"] {
+        assert_eq!(state_of(&ann, &format!("SELECT FROM {from} FOR UPDATE")).await, "42501", "{from}");
+    }
+}
+
+#[tokio::test]
+async fn a_partitions_owner_cannot_draw_a_statement_that_is_meant_for_its_sibling() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin
+        .run(
+            "CREATE TABLE t (a int) PARTITION BY LIST (a) (PARTITION hers VALUES (1), PARTITION his VALUES (2));
+            INSERT INTO t VALUES (1), (2); ALTER TABLE t_1_prt_hers OWNER TO ann",
+        )
+        .await;
+    for disguise in [
+        "SECURITY LABEL FOR ledgerline ON TABLE t_1_prt_hers IS 'PARTITION his'",
+        "SECURITY LABEL FOR ledgerline ON TABLE t_1_prt_hers IS 'PARTITION hers'; ALTER TABLE t_1_prt_hers RENAME TO his",
+    ] {
+        ann.run(disguise).await;
+        assert_eq!(state_of(&admin, "ALTER TABLE t TRUNCATE PARTITION his").await, "42P09", "{disguise}");
+    }
+    admin.run("ALTER TABLE t RENAME PARTITION FOR (1) TO hers; ALTER TABLE t TRUNCATE PARTITION his").await;
+    assert_eq!(admin.value("TABLE t").await, "1");
+}

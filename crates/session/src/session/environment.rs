@@ -33,6 +33,10 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.scope.is_restricted
     }
 
+    fn is_in_security_definer(&self) -> bool {
+        self.session.routines.scope.is_in_security_definer
+    }
+
     fn context(&self) -> &expr::Context {
         &self.context
     }

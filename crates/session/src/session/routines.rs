@@ -50,6 +50,7 @@ pub(super) struct Scope {
     may_end_transaction: bool,
     loops_over_writes: usize,
     pub has_owners_rights: bool,
+    pub is_in_security_definer: bool,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
     pub is_restricted: bool,
     /// The logs that the session's own SQL is about to name, as they were when it chose to trust them.
@@ -194,7 +195,7 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, earlier_effect, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, is_silent, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -224,10 +225,14 @@ impl Session {
                 scope.half_written.extend(view.catalog.descendants(target.root));
             }
         }
+        let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
             Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog).await,
             Err(error) => Err(error),
         };
+        if let Some(was_silent) = was_silent {
+            self.routines.notices.set_silent(was_silent);
+        }
         match outcome {
             Ok((rows, memory)) => Ok((CallResult::Rows(Arc::new(rows)), Some(memory))),
             Err(error) if is_made_once => Err(error),
@@ -296,6 +301,7 @@ impl Session {
         let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
         scope.stack.push(*id);
         scope.has_owners_rights |= is_security_definer;
+        scope.is_in_security_definer |= is_security_definer;
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let context = self.context.clone();
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;

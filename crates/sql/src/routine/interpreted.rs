@@ -195,7 +195,8 @@ impl Binder<'_> {
     pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
         let Call { callee, arguments, is_made_once, output_arguments } = call;
         let arguments = self.query_of(arguments)?;
-        Ok(Invocation { callee, arguments, is_made_once, output_arguments, earlier_effect: None })
+        let is_silent = !is_made_once && self.may_have_hidden_value();
+        Ok(Invocation { callee, arguments, is_made_once, is_silent, output_arguments, earlier_effect: None })
     }
 
     pub(super) fn query_of(&mut self, values: Vec<Expr>) -> Result<Query> {
