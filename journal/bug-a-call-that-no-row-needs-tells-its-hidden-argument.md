@@ -6,7 +6,7 @@
 - **Cause:** A call with constant arguments is made before planning, needed or not. Its failure was put off until a row needed it, but its notices were not,
   nor was the failure of a constant that the binder computed from its result.
 - **Fix:** `Binder::may_have_hidden_value` is true inside a SECURITY DEFINER function, and in a view, default, check or inlined body once a hidden value has gone into a call.
-  There such a call's notices are dropped, and such a failure keeps only its SQLSTATE.
+  There such a call's notices are dropped, and such a failure keeps only its SQLSTATE. A cast of a computed name to `regclass` or its kin now fails only when a row needs it, whoever asks.
 - **Test:** `rights::a_call_that_no_row_needs_tells_nobody_its_hidden_argument`.
 - **Cost:** Those notices are dropped even where a row does need the call. A call that is made exactly once, as by PERFORM or an assignment, keeps them.
-  The bad constant still fails the statement, as it does for the view's owner.
+  A bad constant in LIMIT, a window's frame or `nextval` still fails the statement, as it does for the view's owner.

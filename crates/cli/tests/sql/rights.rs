@@ -586,6 +586,8 @@ async fn a_call_that_no_row_needs_tells_nobody_its_hidden_argument() {
             CREATE VIEW by_limit AS SELECT CASE WHEN n = 2 THEN (TABLE t LIMIT tell((TABLE hidden))::int) END FROM t;
             CREATE FUNCTION guarded(bool) RETURNS text SECURITY DEFINER LANGUAGE sql
                 AS 'SELECT tell((TABLE hidden)) FROM t WHERE $1';
+            CREATE FUNCTION by_variable() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+                AS 'DECLARE w text := (TABLE hidden); BEGIN PERFORM CASE WHEN n = 2 THEN w::regclass END FROM t; END';
             CREATE FUNCTION greets() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN PERFORM tell(''hello''); END';
             GRANT SELECT ON t, masked, part, by_cast, by_limit TO ann",
         )
@@ -593,13 +595,20 @@ async fn a_call_that_no_row_needs_tells_nobody_its_hidden_argument() {
     let mut wire = Wire::connect(cluster.port(), "").await;
     assert!(messages_of(&mut wire, "TABLE whole").await.contains("told swordfish"));
     wire.query("SET SESSION AUTHORIZATION ann").await;
-    for sql in ["TABLE masked", "EXPLAIN TABLE masked", "TABLE part", "SELECT guarded(false)"] {
+    for sql in [
+        "TABLE masked",
+        "EXPLAIN TABLE masked",
+        "TABLE part",
+        "TABLE by_cast",
+        "SELECT guarded(false)",
+        "SELECT by_variable()",
+    ] {
         assert_eq!(messages_of(&mut wire, sql).await, "", "{sql}");
     }
-    for sql in ["TABLE by_cast", "TABLE by_limit"] {
-        let messages = messages_of(&mut wire, sql).await;
-        assert!(!messages.contains("swordfish"), "{sql}: {messages}");
-    }
+    let messages = messages_of(&mut wire, "TABLE by_limit").await;
+    assert!(!messages.contains("swordfish"), "{messages}");
+    let messages = messages_of(&mut wire, "SELECT tell('nosuch')::regclass FROM t").await;
+    assert!(messages.contains("42P01"), "{messages}");
     for sql in ["SELECT tell('hello') FROM part", "SELECT greets()"] {
         assert!(messages_of(&mut wire, sql).await.contains("told hello"), "{sql}");
     }

@@ -48,11 +48,13 @@ impl Binder<'_> {
             ast::Expr::Array(items) => self.array(items, target.ty.element())?,
             _ => self.scalar(operand)?,
         };
+        let is_computed = input.ty() != Type::Unknown && self.will_run();
         let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
-        // A name that means nothing is an error even if no row comes to need it.
+        // A quoted name that means nothing is an error even if no row comes to need it. A computed one waits for a row.
         if matches!(target.ty, Type::Reg(_))
             && !cast.is_volatile()
-            && let Some(value) = self.constant(&cast)?
+            && let Some(value) =
+                self.constant(&cast).or_else(|error| if is_computed { Ok(None) } else { Err(error) })?
         {
             return Ok(Expr::Literal(value, target.ty));
         }
