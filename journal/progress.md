@@ -68,6 +68,18 @@ These clients' queries are short and seldom spill, so the third and last rows un
 
 In the one run whose logs were read, 46 of the 48 had met the 5 s within which a newcomer must prove itself. The machine's load differed from run to run, so it is not known how much of the remaining gap this work causes.
 
+An independent review ran it with 36 hosts and read the logs. The statements that were run again came with [that limit](bug-a-starved-dialler-fails-its-query.md), which is older than this work. A dialler now tries again.
+This work may have made it commoner, as the watchdog dials more often: the earlier build met it in none of its dials. Each row is one run, and only the first two ran side by side.
+
+| Build | Dials hung up on | Changes of members | Statements run again | The load, and the close |
+| --- | ---: | ---: | ---: | --- |
+| Before | 0 | 4 | 0 | 56 and 72 s |
+| With this work | 9 or more | 0 | 3 | 69 and 102 s |
+| The same, later | 18 | 0 | 4 | 68 and 60 s |
+| And dialling again | 23 | 0 | 0 | 58 and 64 s |
+
+A host's kill at 45 s would have hidden the bugs of four reproductions and three cluster tests that pause a coordinator, and it failed a fourth cluster test on a loaded machine. They now pause its host process too.
+
 The checker called an `08007` on the residents' `settle` a breach. That operation commits a CREATE TEMPORARY TABLE, so the answer was right. It now records `commit_sent` for that statement alone, and the checker's rule is unchanged.
 
 ## Costs
@@ -78,6 +90,7 @@ All of this needs cluster version 3, since the reports' new fields are dropped b
 ## Still weak
 
 - A process that lives for over 30 s each time is not taken to keep dying, so a longer query can still be run again until it gives up.
+- A coordinator may be killed as frozen during a stall of over 45 s in which every disk hangs on reads too. That was seen under `strace`, for one standby of two, and its cause is not known.
 - A new leader has seen no copy die, and needs three more deaths.
 - With one other host, or if most hosts' disks are in trouble, the leader does not hand over.
 - Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it.
