@@ -32,6 +32,8 @@ pub const CONTROL_THREAD_NAME: &str = "control";
 const SEGMENT_IO_THREADS: usize = 2;
 pub const SESSION_THREAD_NAME: &str = "session";
 const MOST_SESSION_THREADS: usize = 8;
+/// Long work leaves the sessions' threads, and each that leaves must be replaced. So this is more than all sessions need.
+const MOST_ABSENT_THREADS: usize = 8192;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -112,7 +114,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
-    let sessions = runtime(SESSION_THREAD_NAME, threads).build()?;
+    let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
@@ -232,5 +234,37 @@ fn runtime(name: &str, threads: usize) -> Builder {
 
 /// Dropping a runtime would wait for its threads, which may be stuck on the very disk that failed.
 fn abandon(runtime: Runtime) {
+    // Tokio stops a query's worker that still uses one of its timers by a panic, which is no bug to report.
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !panic.payload_as_str().is_some_and(|message| message.ends_with("but it is being shutdown.")) {
+            usual(panic);
+        }
+    }));
     runtime.shutdown_background();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_outlives_its_runtime_reports_no_bug_but_its_own() {
+        static REPORTS: AtomicUsize = AtomicUsize::new(0);
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| match std::thread::current().name() {
+            Some("late worker") => _ = REPORTS.fetch_add(1, Relaxed),
+            _ => usual(panic),
+        }));
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let handle = runtime.handle().clone();
+        abandon(runtime);
+        let fails = |work: Box<dyn FnOnce() + Send>| {
+            std::thread::Builder::new().name("late worker".into()).spawn(work).unwrap().join().is_err()
+        };
+        assert!(fails(Box::new(move || handle.block_on(async { tokio::time::sleep(SHRINK_AFTER).await }))));
+        assert_eq!(REPORTS.load(Relaxed), 0);
+        assert!(fails(Box::new(|| panic!("a real bug"))));
+        assert_eq!(REPORTS.load(Relaxed), 1);
+    }
 }

@@ -18,6 +18,7 @@ use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::{QueryAllocations, charge_to_process};
 use crate::spill_area::SpillArea;
+use crate::spill_quota::SpillOwner;
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -70,7 +71,8 @@ impl AccountRegistry {
             let after = Holding { seen: line.allocations.bytes(), ..line.holding };
             self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
         }
-        let lines = self.lines.values().filter(|line| line.canceller.is_some());
+        let is_spared = |line: &Line| line.holding.is_spared() && !line.allocations.is_cancelled();
+        let lines = self.lines.values().filter(|line| line.canceller.is_some() && !is_spared(line));
         let mut lines: Vec<_> = lines.map(|line| (line.allocations.is_cancelled(), line)).collect();
         lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.cancellation_rank()));
         let mut freed = 0;
@@ -108,8 +110,12 @@ impl Broker {
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
     /// With `stingy`, for tests, every [`Reservation::try_resize`] is refused, so that whatever can spill does.
     pub fn account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
-        guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
         self.open(Holding { minimum, ..Holding::default() }, stingy)
+    }
+
+    /// The same for a query's second chance. It has no third, so it spills sooner than be cancelled for what it borrowed.
+    pub fn frugal_account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
+        self.open(Holding { minimum, is_frugal: true, ..Holding::default() }, stingy)
     }
 
     /// Opens an account for what a client's session holds outside the executor: messages, trees, cursors and results.
@@ -117,7 +123,16 @@ impl Broker {
         self.open(Holding { is_client: true, ..Holding::default() }, false)
     }
 
+    /// The same for a superuser's session, which may use the room that other sessions must leave.
+    pub fn superuser_account(self: &Arc<Self>) -> Account {
+        self.open(Holding { is_client: true, is_superuser: true, ..Holding::default() }, false)
+    }
+
     fn open(self: &Arc<Self>, holding: Holding, stingy: bool) -> Account {
+        if !holding.is_client {
+            guard::HAS_BEGUN_A_QUERY.store(true, Relaxed);
+            guard::RUNNING_QUERIES.fetch_add(1, Relaxed);
+        }
         let mut registry = self.registry.lock();
         let id = registry.next_id;
         registry.next_id += 1;
@@ -222,6 +237,7 @@ impl Holder {
 
 impl Drop for Holder {
     fn drop(&mut self) {
+        guard::RUNNING_QUERIES.fetch_sub(usize::from(self.allocations.is_some()), Relaxed);
         let mut registry = self.broker.registry.lock();
         registry.set(self.id, Holding::default());
         let line = registry.lines.remove(&self.id);
@@ -281,7 +297,11 @@ impl Account {
     /// About how much the query could hold now, in all. For sizing partitions and runs; not a promise.
     pub fn share(&self) -> usize {
         let (holding, ledger) = self.holder.position();
-        if self.holder.stingy { holding.minimum } else { ledger.share(holding).max(holding.minimum) }
+        if self.holder.stingy || holding.is_frugal {
+            holding.minimum
+        } else {
+            ledger.share(holding).max(holding.minimum)
+        }
     }
 
     /// Tells the ledger what the query really holds. If the process is near its cap although every query has been
@@ -299,9 +319,16 @@ impl Account {
         self.cancellation().map_or(Ok(QuerySpeed::Slow), Err)
     }
 
-    /// The query's error, if the broker has cancelled it or the guard has refused it a block.
+    /// The query's error, if the broker has cancelled it, the guard has refused it a block, or it was stopped at a
+    /// preemption point.
     pub fn cancellation(&self) -> Option<SqlError> {
-        self.allocations().is_some_and(|allocations| allocations.is_cancelled()).then(|| self.holder.refusal(0))
+        let allocations = self.allocations().filter(|allocations| allocations.is_cancelled())?;
+        Some(allocations.reason().unwrap_or_else(|| self.holder.refusal(0)))
+    }
+
+    /// For a query that has ended, whose account a stuck thread may keep open. It then claims only what it holds.
+    pub fn give_up_minimum(&self) {
+        self.holder.change(None, |holding| holding.minimum = 0);
     }
 
     /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.
@@ -313,7 +340,7 @@ impl Account {
             if line.allocations.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        self.holder.refusal(0)
+        self.cancellation().unwrap_or_else(|| self.holder.refusal(0))
     }
 
     pub fn reservation(&self) -> Reservation {
@@ -326,8 +353,15 @@ impl Account {
         reservation.require(bytes).map(|()| reservation)
     }
 
-    pub(crate) fn spill_area(&self) -> Arc<SpillArea> {
-        self.holder.broker.spill_area.clone()
+    /// The same for what a session keeps after its statement has ended. That is refused sooner, so that idle sessions
+    /// leave room for the statements of others.
+    pub fn keep(&self, bytes: usize) -> Result<Reservation> {
+        let mut reservation = self.reservation();
+        if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
+    }
+
+    pub(crate) fn spill_owner(&self) -> SpillOwner {
+        SpillOwner { area: self.holder.broker.spill_area.clone(), account: self.holder.id }
     }
 
     pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {
@@ -465,6 +499,25 @@ mod tests {
     }
 
     #[test]
+    fn a_second_chance_borrows_only_what_it_was_promised_but_may_require_more() {
+        let account = broker().frugal_account(80 * MIB, false);
+        assert_eq!(take_all_it_can(&account).size(), 80 * MIB);
+        assert!(account.require(150 * MIB).is_ok());
+    }
+
+    #[test]
+    fn a_second_chance_is_not_cancelled_for_holding_a_little_more_than_its_minimum() {
+        let broker = broker();
+        let accounts = [broker.frugal_account(10 * MIB, false), broker.account(MIB, false)];
+        let _held = [accounts[0].require(13 * MIB), accounts[1].require(2 * MIB)];
+        let mut registry = broker.registry.lock();
+        registry.lines.values_mut().for_each(|line| line.canceller = Some(Waker::noop().clone()));
+        registry.cancel(20 * MIB);
+        drop(registry);
+        assert_eq!(accounts.each_ref().map(|account| account.cancellation().is_some()), [false, true]);
+    }
+
+    #[test]
     fn the_largest_borrower_is_asked_to_yield_when_the_pool_fills() {
         let broker = broker();
         let large = take_all_it_can(&broker.account(MIB, false));
@@ -500,6 +553,23 @@ mod tests {
         let _kept: Vec<_> = (0..5).flat_map(|_| hoard(broker.client_account())).collect();
         assert!(broker.client_account().require(MIB).is_ok());
         assert!(broker.account(0, false).require(20 * MIB).is_ok());
+    }
+
+    #[test]
+    fn what_a_thousand_clients_keep_leaves_room_for_the_statements_of_another() {
+        let broker = Broker::with_pool(lendable_bytes(1024 * MIB), usize::MAX, std::env::temp_dir());
+        let keep = |client: Account| std::iter::from_fn(move || client.keep(60_000).ok());
+        let _kept: Vec<_> = (0..1000).flat_map(|_| keep(broker.superuser_account())).collect();
+        let client = broker.client_account();
+        assert!(client.require(4 * MIB).is_ok() && client.keep(20_000).is_ok());
+    }
+
+    #[test]
+    fn statements_that_never_end_leave_room_for_a_superuser() {
+        let broker = broker();
+        let take = |client: Account| std::iter::from_fn(move || client.require(60_000).ok());
+        let _taken: Vec<_> = (0..1000).flat_map(|_| take(broker.client_account())).collect();
+        assert!(broker.superuser_account().require(4 * MIB).is_ok());
     }
 
     #[test]

@@ -76,6 +76,11 @@ impl Handle {
     /// Begins a statement. A cancel that came between statements was meant for the last one.
     pub fn arm(&self, timeout: Option<Duration>) -> Guard {
         self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
+        self.arm_next(timeout)
+    }
+
+    /// Begins a further step of what the client has asked for, which a cancel that came since the last still stops.
+    pub fn arm_next(&self, timeout: Option<Duration>) -> Guard {
         Guard {
             interruption: self.interruption.subscribe(),
             deadline: timeout.map(|timeout| Instant::now() + timeout),
@@ -113,15 +118,22 @@ impl Guard {
         }
     }
 
-    pub async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Stops such work at its preemption points.
+    pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        memory::watching(&|| self.check(), work)
+    }
+
+    pub async fn run<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let expired = async {
             match self.deadline {
                 Some(deadline) => tokio::time::sleep_until(deadline).await,
                 None => std::future::pending().await,
             }
         };
-        let interrupted = async { self.interruption.wait_for(Option::is_some).await.ok()?.clone() };
+        let mut interruption = self.interruption.clone();
+        let interrupted = async { interruption.wait_for(Option::is_some).await.ok()?.clone() };
         let mut work = pin!(work);
+        let mut work = pin!(std::future::poll_fn(|context| self.watch(|| work.as_mut().poll(context))));
         let error = tokio::select! {
             biased;
             Some(error) = interrupted => error,

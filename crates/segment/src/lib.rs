@@ -53,7 +53,7 @@ use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 pub use storage::predates_first_release;
 pub use storage::{Identity, last_scrub, watermark_in};
 
-use crate::mirroring::{Mirror, MirrorWork, Offer};
+use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -85,6 +85,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
+    answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
@@ -105,7 +106,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
+    answer(&network, &server, |server, call: ListFiles| async move {
+        let folder = server.load_folder.clone();
+        copy::FolderThread::acquire().await.run(move || folder.list(&call.pattern)).await
+    });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)

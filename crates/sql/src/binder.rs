@@ -91,6 +91,9 @@ pub(crate) struct Binder<'a> {
     pub deferred: HashMap<ColumnId, Deferred>,
     /// The SELECT of the innermost EXISTS that is being bound.
     pub only_exists: Option<*const ast::Select>,
+    /// The operand whose field or element is being taken.
+    pub taken_apart: Option<*const ast::Expr>,
+    pub row_reading: crate::scope::RowReading,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
     /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
@@ -154,6 +157,8 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             deferred: HashMap::new(),
             only_exists: None,
+            taken_apart: None,
+            row_reading: Default::default(),
             unshared_calls: 0,
             shares_volatile_calls: false,
             subquery_names: HashMap::new(),
@@ -220,7 +225,8 @@ impl<'a> Binder<'a> {
         let command = parsed.command();
         self.begin_calls(parsed);
         self.prepared_literals.context = parsed.prepared_in.clone();
-        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))?;
+        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
+        let statement = statement.map_err(|error| self.refuse_row_type(error))?;
         self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
@@ -266,6 +272,10 @@ impl<'a> Binder<'a> {
             Command::Query(query) => {
                 self.may_write_in_with = true;
                 let rows = self.query(query)?;
+                // The fields of a PL/pgSQL record are those of a plan, too.
+                if !self.calls.variables.list.is_empty() {
+                    self.fold_modifiers(&rows.outputs);
+                }
                 match self.targets.first() {
                     Some(target) => self.finish_write(WriteVerb::Select, target.table.clone(), rows, true)?,
                     None => Statement::Query(self.finish(rows)?),
@@ -282,7 +292,13 @@ impl<'a> Binder<'a> {
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, style: *style }
+                let has_hidden_argument = self.usage.has_hidden_rows && self.calls.has_result_of_rows;
+                let expressions = !has_hidden_argument && !self.calls.has_hidden_result;
+                Statement::Explain {
+                    statement,
+                    analyze: *analyze,
+                    style: crate::ExplainStyle { expressions, ..*style },
+                }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;
@@ -406,6 +422,7 @@ impl<'a> Binder<'a> {
 
     /// A new column for the values of an expression.
     pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
+        memory::checkpoint();
         let column = self.columns.add(name, expr.ty());
         self.columns.set_modifier(column, self.modifier_of_column(expr));
         self.letter_cases.note(column, expr);
@@ -492,10 +509,22 @@ impl<'a> Binder<'a> {
                 self.record_evaluation(expr)?;
                 let mut expr = expr.clone();
                 self.prepared_literals.read(&mut expr)?;
-                expr::evaluate_constant(&expr, self.environment.context()).map(Some)
+                self.evaluate_constant(expr).map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    /// A `regclass` literal may name a relation that this statement has made, which the session does not yet know.
+    pub fn evaluate_constant(&self, mut expr: Expr) -> Result<Value> {
+        expr.replace(&mut |part| {
+            let Expr::Cast { input, to: to @ Type::Reg(model::Registry::Class), .. } = part else { return None };
+            let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
+            let relation = self.find_relation(&crate::syntax::parse_name(text).ok()?).ok()??;
+            let is_new = self.environment.catalog().get(relation.id()).is_none();
+            is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
+        });
+        expr::evaluate_constant(&expr, self.environment.context())
     }
 
     /// Binds an expression that may use the rows of outer queries, but not those of its own. As in PostgreSQL, an

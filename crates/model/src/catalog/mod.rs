@@ -403,6 +403,13 @@ impl Default for Catalog {
     }
 }
 
+static BETWEEN_CHANGES: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
+
+/// A transaction's changes are applied again for each of its statements, so that work needs a preemption point.
+pub fn set_preemption_point(point: fn()) {
+    BETWEEN_CHANGES.get_or_init(|| point);
+}
+
 impl Catalog {
     pub fn has_schema(&self, name: &str) -> bool {
         self.schemas.contains_key(name)
@@ -493,9 +500,18 @@ impl Catalog {
 
     /// The catalog after all of these changes, or why one of them cannot apply.
     pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
+        self.with_each(changes, Catalog::apply)
+    }
+
+    fn with_each(
+        &self,
+        changes: &[CatalogChange],
+        apply: impl Fn(&mut Catalog, &CatalogChange) -> Result<()>,
+    ) -> Result<Catalog> {
         let mut next = self.clone();
         for change in changes {
-            next.apply(change)?;
+            BETWEEN_CHANGES.get().inspect(|between| between());
+            apply(&mut next, change)?;
             next.newest.note(change);
         }
         let repartitioned = changes.iter().filter_map(|change| match change {

@@ -119,6 +119,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.portal_view = start.view.take().map(|view| self.caught_up(view));
         self.portal_names = start.names.take();
+        self.arm();
         self.execute(parsed, parameters, client).await
     }
 
@@ -204,6 +205,7 @@ impl Session {
     pub(super) fn fail_fetch(&mut self) {
         if let Some(cursor) = self.fetching.take().and_then(|name| self.cursors.get_mut(&name)) {
             cursor.has_failed = true;
+            cursor.rows.close();
         }
     }
 }

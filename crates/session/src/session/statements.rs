@@ -8,6 +8,7 @@ use dispatch::{
 use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
+use plan::RowOrder;
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
@@ -138,6 +139,10 @@ impl Session {
     ) -> Result<Outcome> {
         match statement {
             Statement::Query(mut query) => {
+                // Unlike a client, a routine reads its rows in a window's order: it takes the first, or returns them in turn.
+                if self.routines.is_running() && query.root.row_order() == RowOrder::Windowed {
+                    query.root = query.root.take().keeping_order();
+                }
                 self.make_advisory_calls(&mut query.root, &view).await?;
                 Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT")))
             }
@@ -343,7 +348,7 @@ impl Session {
             self.assignments = sessions_own;
             rows?
         };
-        let _memory = self.memory.require(ENTRY_BYTES)?;
+        let _memory = self.memory.keep(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended);
         let savepoints_before = self.savepoints_made;
         self.cursors
@@ -456,7 +461,7 @@ impl Session {
         self.require_block("SAVEPOINT")?;
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
-        let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
+        let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
         self.savepoints_made += 1;
         let number = self.savepoints_made;
         let settings = self.settings.clone();

@@ -24,7 +24,8 @@ pub use print::{Printer, Reader};
 use writer::Writer;
 
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Level, Source};
+use crate::relation::have_types_of;
+use crate::scope::{Clause, Field, Level, RowReading, Source};
 use crate::syntax::{ast, parse_expr, parse_query};
 use crate::write::{assign, row_of};
 
@@ -73,7 +74,14 @@ impl<'a> Binder<'a> {
     /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
     pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let mut binder = self.recording();
-        let (mut definition, fields) = binder.definition_of(query, names)?;
+        let mut defined = binder.definition_of(query, names);
+        // A dump may hold a view that an earlier build stored.
+        if defined.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
+            binder = self.recording();
+            binder.row_reading = RowReading::Earlier;
+            defined = binder.definition_of(query, names).or(defined);
+        }
+        let (mut definition, fields) = defined?;
         if !version::allows(FormatVersion::V3) {
             definition.keyed_tables.clear();
         }
@@ -83,9 +91,18 @@ impl<'a> Binder<'a> {
     /// Records a stored query afresh. Its names were looked up when the view was made, so this needs no rights.
     pub fn define_again(&self, view: Arc<View>) -> Result<Definition> {
         let query = self.stored_query(&view.query)?;
-        let mut binder = self.recording();
-        binder.views.push(view);
-        Ok(binder.definition_of(&query, &[])?.0)
+        let define = |reading| {
+            let mut binder = self.recording();
+            binder.views.push(view.clone());
+            binder.row_reading = reading;
+            binder.definition_of(&query, &[])
+        };
+        let fits = |(_, fields): &(Definition, Vec<Field>)| have_types_of(fields, &view);
+        let mut defined = define(RowReading::Undisputed);
+        if !defined.as_ref().is_ok_and(fits) {
+            defined = define(RowReading::Earlier).ok().filter(fits).map_or(defined, Ok);
+        }
+        Ok(defined?.0)
     }
 
     fn definition_of(&mut self, query: &ast::Query, names: &[String]) -> Result<(Definition, Vec<Field>)> {

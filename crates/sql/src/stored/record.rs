@@ -139,8 +139,16 @@ impl Binder<'_> {
     /// Notes the type of a value whose fields a step takes.
     pub fn record_row_type(&mut self, step: &ast::Access, row: &Expr) {
         if let Some(relation) = self.shape_of(row.ty()).and_then(|shape| shape.relation) {
-            self.record(|recorder| _ = recorder.row_types.insert(step, relation));
+            self.record(|recorder| {
+                if !recorder.aliased_rows.contains(&row.ty()) {
+                    recorder.row_types.insert(step, relation);
+                }
+            });
         }
+    }
+
+    pub fn record_aliased_row(&mut self, ty: model::Type) {
+        self.record(|recorder| recorder.aliased_rows.push(ty));
     }
 
     /// Notes that a definition shows a column, which may be one that only a primary key allows beside a grouping.
@@ -177,6 +185,29 @@ impl Binder<'_> {
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
         self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
+    }
+
+    pub fn record_subquery(&mut self, node: &ast::Expr, value: &Expr) {
+        let is_all = match node {
+            ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_) | ast::Expr::Exists(_) => false,
+            ast::Expr::Quantified { set: ast::QuantifiedSet::Query(_), all, .. } => *all,
+            _ => return,
+        };
+        self.record(|recorder| {
+            recorder.subqueries.extend(value.columns().into_iter().map(|id| (id, (from_ref(node), is_all))))
+        });
+    }
+
+    /// Has the subqueries of these columns written alike, since PostgreSQL tells them apart by their aliases.
+    pub fn record_equal_subqueries(&mut self, columns: [&Expr; 2]) {
+        self.record(|recorder| {
+            let nodes = columns.map(|column| recorder.subqueries.get(&column.as_column()?.id).copied());
+            let [Some((copy, is_all)), Some((key, is_key_all))] = nodes else { return };
+            if is_all == is_key_all {
+                let [copy, key] = [copy, key].map(|node| *recorder.shared_keys.entry(node).or_insert(node));
+                recorder.shared_keys.values_mut().filter(|first| **first == copy).for_each(|first| *first = key);
+            }
+        });
     }
 
     pub fn record_shared_key(&mut self, copy: &ast::Expr, first: *const ast::Expr) {
@@ -355,7 +386,7 @@ impl Binder<'_> {
         let mut outcome = Ok(());
         expr.replace(&mut |part| {
             let (text, ty) = session_literal(part)?;
-            let value = expr::evaluate_constant(part, self.environment.context());
+            let value = self.evaluate_constant(part.clone());
             let value = value.map_err(|error| outcome = Err(error)).ok()?;
             self.recorder().readings.push(((text.to_owned(), column), (value.clone(), ty)));
             Some(Expr::Literal(value, ty))
