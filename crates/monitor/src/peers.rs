@@ -1,6 +1,6 @@
 //! Makes the sessions and queries of all three coordinators look like those of one server.
 //!
-//! Each coordinator knows only its own. When somebody looks, it asks the others that have a link to the leader.
+//! Each coordinator knows only its own. When somebody looks, it asks the others, and waits for those that have a link to the leader.
 //!
 //! Invariant: a coordinator that is dead or paused delays an answer by at most [`PATIENCE`], and is left out of it.
 
@@ -17,6 +17,8 @@ use crate::{Activity, Monitor};
 
 /// Longer than a coordinator waits for its segments.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Several times as long as it takes to learn from the leader that another coordinator has opened a link.
+const AGE_OF_NEWS: Duration = Duration::from_millis(400);
 
 /// A session on any coordinator, at one moment.
 pub struct SessionStatus {
@@ -110,8 +112,19 @@ impl Monitor {
     }
 
     async fn ask_peers<C: Call>(&self, question: &C) -> Vec<C::Reply> {
-        let peers = self.locator.linked_peers().into_iter();
-        join_all(peers.map(|id| self.ask_coordinator(id, question))).await.into_iter().flatten().collect()
+        let ask = async |id| {
+            let is_unlinked = async {
+                tokio::time::sleep(AGE_OF_NEWS).await;
+                !self.locator.linked_peers().contains(&id)
+            };
+            tokio::select! {
+                reply = self.ask_coordinator(id, question) => reply,
+                true = is_unlinked => None,
+            }
+        };
+        let coordinator = self.locator.coordinator();
+        let peers = coordinator.config().coordinator_ids().filter(|id| *id != coordinator.id());
+        join_all(peers.map(ask)).await.into_iter().flatten().collect()
     }
 
     fn own_sessions(&self) -> Vec<SessionStatus> {

@@ -307,6 +307,31 @@ async fn limits_views_and_signals_span_the_coordinators_and_a_failover() {
 }
 
 #[tokio::test]
+async fn a_coordinators_queries_are_listed_from_the_moment_that_it_is_back() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let [_, away, other] = coordinators(&status);
+    let sleeper = status.coordinator_and_supervisor(&away);
+    let operator = cluster.connect_at(&other).await;
+    operator.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    let times_given_up = || cluster.logs().iter().map(|(_, log)| log.matches("is silent").count()).sum::<usize>();
+    for _ in 0..3 {
+        let before = times_given_up();
+        sleeper.pause();
+        eventually("the leader gives it up", async || (times_given_up() > before).then_some(())).await;
+        sleep(Duration::from_millis(500)).await;
+        sleeper.resume();
+        let ask = async || {
+            let session = Session::open(&cluster.dsn_at(&away, "ledgerline")).await.ok()?;
+            let pid = session.try_rows("SELECT pg_backend_pid() FROM t").await.ok()?.remove(0);
+            Some((session, pid))
+        };
+        let (_session, pid) = eventually("it serves again", ask).await;
+        assert_ne!(operator.value(&format!("SELECT count(*) FROM gp_stat_queries WHERE pid = {pid}")).await, "0");
+    }
+}
+
+#[tokio::test]
 async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a_dead_one() {
     let (cluster, _, folder) = crate::loading::cluster_with_folder(3, 1).await;
     crate::loading::write(&folder, "one", "1\n");
