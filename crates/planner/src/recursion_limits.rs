@@ -12,7 +12,7 @@
 //! Invariant: a recursion is cut only between rounds, and its rows are then sorted in the order in which they were made. So
 //! every limit takes the rows that it would have taken from the whole.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr, SortKey};
 use itertools::Itertools;
@@ -32,7 +32,8 @@ const MOST_COPIED_NODES: usize = 200;
 pub fn end_recursions(root: &mut Logical, columns: &mut Columns) {
     if contains(root, &is_recursion) {
         let orders = RowOrders::within(root);
-        Pass { columns, orders, outer: ColumnSet::new(), ctes: HashMap::new() }.visit(root, None);
+        Pass { columns, orders, outer: ColumnSet::new(), ctes: HashMap::new(), read_once: HashSet::new() }
+            .visit(root, None);
     }
 }
 
@@ -101,6 +102,8 @@ struct Pass<'a> {
     outer: ColumnSet,
     /// The WITH queries that the node may read, with the demands on those that lead to a recursion.
     ctes: HashMap<CteId, Demands>,
+    /// Those that have one scan. Their rows will stream to it, unless the rule that inlines them is off.
+    read_once: HashSet<CteId>,
 }
 
 impl Pass<'_> {
@@ -112,6 +115,9 @@ impl Pass<'_> {
                     *node = body.take();
                     return self.visit(node, demands);
                 }
+                let mut scans = 0;
+                body.visit(&mut |it| scans += usize::from(matches!(it, Logical::CteScan { cte: id, .. } if id == cte)));
+                self.read_once.extend((scans == 1).then_some(*cte));
                 self.ctes.insert(*cte, self.leads_to_recursion(definition).then(Vec::new));
                 self.visit(body, demands);
                 let demands = self.ctes.remove(cte).flatten();
@@ -121,7 +127,8 @@ impl Pass<'_> {
                 let Some(known) = self.ctes.get_mut(cte) else { return };
                 let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into()));
                 let renaming = Logical::unit().project(names.collect());
-                let stored = |demand| Demand { is_blocked: true, is_stored: true, ..demand };
+                let is_shared = !self.read_once.contains(cte);
+                let stored = |it: Demand| Demand { is_blocked: it.is_blocked || is_shared, is_stored: true, ..it };
                 let demands = demands.unwrap_or_else(|| vec![Demand::whole()]);
                 let own = demands.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect::<Demands>();
                 let both = known.take().zip(own).map(|(known, own): (_, Vec<_>)| [known, own].concat());
@@ -238,7 +245,9 @@ impl Pass<'_> {
         };
         // A join streams only if it builds its table from the other side, and does not spill.
         let is_joined = |demand: &Demand| demand.path.iter().any(|hop| matches!(hop.node, Logical::Join { .. }));
-        demands.iter().any(|it| it.is_blocked || it.is_sorted || it.is_dear || is_endless && is_joined(it))
+        demands
+            .iter()
+            .any(|it| it.is_blocked || it.is_stored || it.is_sorted || it.is_dear || is_endless && is_joined(it))
             && demands.iter().all(is_countable)
     }
 
