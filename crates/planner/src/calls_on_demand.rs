@@ -97,6 +97,10 @@ impl Counts {
         let (source, renamed) = self.source.duplicate(columns);
         let Counts { mut offset, mut limit, .. } = self.clone();
         [&mut offset, &mut limit].into_iter().for_each(|count| rename(count, &renamed));
+        // A CASE or COALESCE guards a subquery only if it is right above that subquery's join.
+        let counts = [offset, limit].map(|count| (columns.add("count", Type::Int8), count));
+        let [offset, limit] = counts.each_ref().map(|(column, _)| Expr::from(*column));
+        let source = source.project(counts.into());
         let place = Expr::Call { name: "-".into(), args: vec![earlier.into(), offset], ty: Type::Int8 };
         let is_read = Expr::And(vec![is_less(Expr::bigint(0), limit.clone()), is_less(place, limit)]);
         rows.join(JoinKind::Single, source, Expr::TRUE).filter(Expr::Coalesce(vec![is_read, Expr::TRUE]))

@@ -12,6 +12,8 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d WHERE 
 SELECT * FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT 10) q LIMIT (SELECT 4);
 WITH w AS (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) SELECT * FROM w WHERE k = 2 LIMIT (SELECT 3);
 SELECT n FROM (SELECT nextval('s') AS n FROM o) q LIMIT (SELECT 3);
+SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT coalesce((SELECT 2), (SELECT 1 / (id - id) FROM i));
+SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT 2 OFFSET CASE WHEN EXISTS (SELECT FROM i) THEN 3 ELSE (SELECT id FROM i) END;
 SELECT nextval('s');
 SELECT count(*), max(n) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT NULL::int) OFFSET 2) q;
 SELECT count(*), max(n) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT 9223372036854775807) OFFSET 2) q;
