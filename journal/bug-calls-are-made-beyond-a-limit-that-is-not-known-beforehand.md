@@ -7,9 +7,12 @@
 **Fix:** The subqueries of a LIMIT and OFFSET are run once more beneath the calls, where the rows are counted. Where the drawn value decides, the sort beneath the limit
 is taken out, since the draws were made in its order. The executor then gives the node that draws no more rows at a time than the limit still lacks (`operators/limit.rs`).
 
+The second run at first lost the guard of a CASE or COALESCE in the count, and raised the errors of subqueries that are not needed. The counts are now computed right above their subqueries.
+
 **Test:** The reproduction, and `calls_under_limits.sql`.
 
 **Cost:** The rows are counted on one site. A small limit whose WHERE refuses most drawn values asks for those a few at a time, each time with a round trip:
-refusing 20,000 under LIMIT 1 takes 8 s in a test build, where drawing for a million rows took 1.4 s.
+refusing 20,000 under LIMIT 1 took 8 s in a test build, where drawing for a million rows took 1.4 s.
+Those round trips are now [bounded](bug-limit-asks-for-each-refused-value-alone.md).
 
 [Some limits](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are still open.

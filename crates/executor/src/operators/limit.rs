@@ -4,7 +4,7 @@
 //! then dropped, which tells their senders to stop.
 //!
 //! If a filter beneath it tests what is drawn from a sequence, nothing can tell beforehand how many rows must draw. So the
-//! node that draws is given no more rows at a time than the limit still lacks.
+//! node that draws is given no more rows at a time than the limit still lacks, until that has cost too many round trips.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,6 +18,10 @@ use plan::physical::{Node, NodeId, Operator};
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 
+/// Each cut costs a round trip to the coordinator. After so many on a site, whole batches draw, and the sequence is left
+/// with a gap.
+const MOST_CUTS: u64 = 4096;
+
 struct Count {
     seen: Arc<AtomicU64>,
     /// Empty if the input must be read to its end.
@@ -29,22 +33,26 @@ struct Count {
 pub struct Progress {
     seen: Arc<AtomicU64>,
     end: u64,
+    cuts: Arc<AtomicU64>,
 }
 
 impl Progress {
     pub fn new(offset: u64, limit: Option<u64>) -> Progress {
-        Progress { seen: Arc::default(), end: limit.map_or(u64::MAX, |limit| offset.saturating_add(limit)) }
+        let end = limit.map_or(u64::MAX, |limit| offset.saturating_add(limit));
+        Progress { seen: Arc::default(), end, cuts: Arc::default() }
     }
 
     /// Cuts batches so that the limit could take all the rows of each.
     pub fn pace(&self, mut rows: Rows) -> Rows {
-        let Progress { seen, end } = self.clone();
+        let Progress { seen, end, cuts } = self.clone();
         stream::generate(|output| async move {
             while let Some(batch) = rows.try_next().await? {
                 let mut start = 0;
                 while start < batch.rows() {
-                    let lacking = end.saturating_sub(seen.load(Relaxed));
-                    let length = lacking.clamp(1, (batch.rows() - start) as u64) as usize;
+                    let lacking = end.saturating_sub(seen.load(Relaxed)).max(1);
+                    let rest = batch.rows() - start;
+                    let is_cut = lacking < rest as u64 && cuts.fetch_add(1, Relaxed) < MOST_CUTS;
+                    let length = if is_cut { lacking as usize } else { rest };
                     output.emit(batch.slice(start, length)).await;
                     start += length;
                 }
@@ -79,7 +87,7 @@ pub fn limit(node: &Node, offset: u64, limit: Option<u64>, progress: Progress, i
         return Ok(vec![stream::nothing()]);
     }
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-    let Progress { seen, end } = progress;
+    let Progress { seen, end, .. } = progress;
     let (input, handles): (Vec<_>, Vec<_>) = input.into_iter().map(abortable).unzip();
     let count = Arc::new(Count { seen, inputs: if may_stop { handles } else { Vec::new() } });
     let worker = |rows: futures::stream::Abortable<Rows>| {
