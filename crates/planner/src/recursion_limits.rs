@@ -176,8 +176,17 @@ impl Pass<'_> {
                     *node.inputs_mut()[position] = input;
                 }
                 self.outer = outer;
+                if demands.iter().flatten().any(|demand| demand.is_numbered) && self.takes_rows_as_made(node) {
+                    self.sort_as_made(node);
+                }
             }
         }
+    }
+
+    /// Whether it is a limit whose rows have no order but that in which a recursion made them.
+    fn takes_rows_as_made(&self, node: &Logical) -> bool {
+        matches!(node, Logical::Limit { input, limit: Some(_), .. }
+            if self.leads_to_recursion(input) && input.free_columns().is_empty() && self.orders.of(input) < RowOrder::Windowed)
     }
 
     fn leads_to_recursion(&self, node: &Logical) -> bool {
