@@ -118,6 +118,8 @@ impl Monitor {
                 !self.locator.linked_peers().contains(&id)
             };
             tokio::select! {
+                // After a stall here both may be ready.
+                biased;
                 reply = self.ask_coordinator(id, question) => reply,
                 true = is_unlinked => None,
             }

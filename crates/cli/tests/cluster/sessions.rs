@@ -314,6 +314,8 @@ async fn a_coordinators_queries_are_listed_from_the_moment_that_it_is_back() {
     let sleeper = status.coordinator_and_supervisor(&away);
     let operator = cluster.connect_at(&other).await;
     operator.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    // The leader gives up only a coordinator that has opened its link.
+    cluster.connect_at(&away).await.run("SELECT n FROM t").await;
     let times_given_up = || cluster.logs().iter().map(|(_, log)| log.matches("is silent").count()).sum::<usize>();
     for _ in 0..3 {
         let before = times_given_up();
