@@ -1,13 +1,16 @@
-# A contended advisory lock holds off a drain, and stops every client
+# A contended advisory lock held off a drain, and stopped every client
 
-**Open.**
+**Showed.** While jobs took turns under a session's advisory lock, a drain of the leader's host did not end, though no job held the lock for a second. Half of the time, every new transaction waited,
+and each wait was longer than the last. Build 220bd883 pauses in the same way. An independent review found it.
 
-**Shows.** While jobs take turns under a session's advisory lock, a drain of the leader's host does not end, though no job holds the lock for a second. Half of the time, every new transaction waits,
-and each wait is longer than the last. Build 220bd883 pauses in the same way. An independent review found it.
+**Cause.** The pause of `coordinator/src/drain.rs` kept the holder from its next statement, even its unlock, and waited for the sessions that were inside `pg_advisory_lock`. It could only run out.
+Those sessions then counted in `TransactionAges` as long transactions that ended, and so raised the next pause's limit by half, without bound.
 
-**Cause.** The pause of `coordinator/src/drain.rs` keeps the holder from its next statement, even its unlock, and waits for the sessions that are inside `pg_advisory_lock`. It can only run out.
-Those sessions then count in `TransactionAges` as long transactions that ended, and so raise the next pause's limit by half, without bound.
+**Fix.** Each time that the leader renews the pause, it names the holders for whose advisory locks somebody waits. Each gets a pass for one transaction. So the queue empties, and nobody joins it.
+Letting every holder go on would not do: jobs that also keep a lock of their own would queue again for ever. The leader hands over only after a renewal that gave no pass and found no transaction.
+Locks are granted and handed over as before.
 
-**Why it stays.** No fix has been tried. A pause could let the holders go on while any session waits for an advisory lock. Meanwhile, stop such jobs for the drain, or have them use `pg_advisory_xact_lock`.
+**Cost.** The advisory field `PauseClients.passes`, from cluster version 3. Below it, a drain still waits while a standby's session holds an advisory lock, and pauses nobody meanwhile.
+A holder that has sent nothing since the last handover is known to its coordinator by its old id, and waits out one pause.
 
-**Test.** The reproduction.
+**Tests.** The two reproductions `hang/a-contended-advisory-lock-*`, and `a_pass_admits_its_own_client_once_and_lapses_with_the_next_passes`.

@@ -4,13 +4,14 @@
 //! that the session is ready and idle. A *pause* keeps idle clients from becoming busy. A *dismissed* client is sent
 //! 57P01 as soon as it is idle.
 //!
-//! Invariant: no client becomes busy during a pause or after its dismissal, and no busy client is interrupted.
+//! Invariant: no client becomes busy after its dismissal, or during a pause without a [pass](Clients::let_pass), and no
+//! busy client is interrupted.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::{CoordinatorId, Result, SqlError, SqlState};
+use model::{CoordinatorId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -30,14 +31,16 @@ struct State {
     is_paused: bool,
     /// The end of a pause that the leader has asked of this standby. It needs one, since that leader may fail.
     paused_until: Option<Instant>,
+    /// The holders of advisory locks whose clients may begin one transaction in spite of a pause.
+    passes: Vec<TxnId>,
 }
 
 struct Client {
     /// The coordinator to which it connected.
     entry: CoordinatorId,
     busy_since: Option<Instant>,
-    /// Whether it had advisory locks when it last became idle.
-    holds_locks: bool,
+    /// The holder of the advisory locks that it had when it last became idle.
+    lock_holder: Option<TxnId>,
     dismissal: CancellationToken,
 }
 
@@ -49,7 +52,7 @@ impl Clients {
         state.last_id += 1;
         let id = state.last_id;
         let client =
-            Client { entry, busy_since: Some(Instant::now()), holds_locks: false, dismissal: dismissal.clone() };
+            Client { entry, busy_since: Some(Instant::now()), lock_holder: None, dismissal: dismissal.clone() };
         state.clients.insert(id, client);
         ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
     }
@@ -67,7 +70,15 @@ impl Clients {
     }
 
     pub fn has_lock_holder(&self) -> bool {
-        self.state.lock().clients.values().any(|client| client.holds_locks)
+        self.state.lock().clients.values().any(|client| client.lock_holder.is_some())
+    }
+
+    /// Lets the idle clients of these holders begin one transaction each in spite of a pause. Earlier passes lapse.
+    pub fn let_pass(&self, holders: &[TxnId]) {
+        self.state.lock().passes = holders.to_vec();
+        if !holders.is_empty() {
+            self.pause_ended.notify_waiters();
+        }
     }
 
     /// Pauses the clients for so long from now, whatever was asked before.
@@ -119,7 +130,8 @@ impl ClientLease {
                 if self.dismissal.is_cancelled() {
                     return Err(dismissed());
                 }
-                if !state.is_paused && paused_until.is_none() {
+                let has_pass = state.clients[&self.id].lock_holder.is_some_and(|it| state.passes.contains(&it));
+                if has_pass || !state.is_paused && paused_until.is_none() {
                     let client = state.clients.get_mut(&self.id).expect("a client is registered while its lease lasts");
                     let earlier = client.busy_since.replace(Instant::now());
                     assert!(earlier.is_none(), "a drain must not take an idle client for a busy one");
@@ -136,9 +148,12 @@ impl ClientLease {
         Ok(())
     }
 
-    /// Called before [`ClientLease::become_idle`], with whether the session keeps any advisory locks.
-    pub fn note_locks(&self, holds_locks: bool) {
-        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.holds_locks = holds_locks);
+    /// Called before [`ClientLease::become_idle`], with the holder of the advisory locks that the session keeps.
+    pub fn note_locks(&self, holder: Option<TxnId>) {
+        let mut state = self.clients.state.lock();
+        // It may have just freed the lock for which it had a pass, and must not use that to join the queue again.
+        state.passes.retain(|it| Some(*it) != holder);
+        state.clients.entry(self.id).and_modify(|client| client.lock_holder = holder);
     }
 
     /// Called once the client has been told that no transaction is open.
@@ -184,6 +199,25 @@ mod tests {
         assert_eq!(lease.dismissed().now_or_never(), None);
         lease.become_idle();
         assert_eq!(lease.become_busy().now_or_never(), Some(Err(dismissed())));
+    }
+
+    #[test]
+    fn a_pass_admits_its_own_client_once_and_lapses_with_the_next_passes() {
+        let clients = Arc::new(Clients::default());
+        let [first, second] = [1, 2].map(|sequence| TxnId { term: model::Term(1), sequence });
+        let mut lease = clients.register(CoordinatorId(0));
+        lease.note_locks(Some(first));
+        lease.become_idle();
+        let _pause = clients.pause();
+        clients.let_pass(&[first]);
+        clients.let_pass(&[second]);
+        let mut held = Box::pin(lease.become_busy());
+        assert_eq!((&mut held).now_or_never(), None);
+        clients.let_pass(&[first]);
+        assert_eq!(held.now_or_never(), Some(Ok(())));
+        lease.note_locks(Some(first));
+        lease.become_idle();
+        assert_eq!(lease.become_busy().now_or_never(), None);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
+//! - A pause lets a session go on while another waits for its advisory lock, since that one's transaction could not end otherwise.
 //! - Advisory locks [pass to the successor](crate::succession). Below cluster version 3, the leader waits until no session of a standby holds one.
 
 use std::convert::Infallible;
@@ -18,7 +19,7 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
 use model::version::{self, FormatVersion};
-use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
+use model::{CoordinatorId, HostId, Result, SqlError, SqlState, TxnId};
 use protocol::{ClusterState, Command};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -69,6 +70,8 @@ impl Call for Undrain {
 /// Has a standby keep its idle clients from starting a transaction, or let them again.
 pub(crate) struct PauseClients {
     pub is_paused: bool,
+    /// The holders of advisory locks that may begin one transaction all the same.
+    pub passes: Vec<TxnId>,
 }
 
 impl Call for PauseClients {
@@ -142,7 +145,8 @@ impl Coordinator {
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let clients = coordinator.clients.clone();
-    network.handle(move |PauseClients { is_paused }| {
+    network.handle(move |PauseClients { is_paused, passes }| {
+        clients.let_pass(&passes);
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
         let oldest = clients.busy_since().map(|since| since.elapsed());
         let lock_holder =
@@ -237,12 +241,16 @@ impl Leader {
     }
 
     /// Pauses the standbys' clients or lets them go on. Returns the age of the oldest transaction on any coordinator.
+    /// It returns none only if no client has a pass either, so that none can begin one while the pause lasts.
     async fn oldest_transaction(&self, pauses_standbys: bool) -> Option<Duration> {
         let peers = &self.log.peers;
-        let pause = PauseClients { is_paused: pauses_standbys };
+        let passes = if pauses_standbys { self.locks.awaited_advisory_holders() } else { Vec::new() };
+        self.clients.let_pass(&passes);
+        let about_to_begin = (!passes.is_empty()).then_some(Duration::ZERO);
+        let pause = PauseClients { is_paused: pauses_standbys, passes };
         let answers = join_all(peers.others().map(|standby| peers.call(standby, &pause, STANDBY_PATIENCE))).await;
         let own = self.clients.busy_since().map(|since| since.elapsed());
-        answers.into_iter().flatten().fold(own, Ord::max)
+        answers.into_iter().flatten().fold(own.max(about_to_begin), Ord::max)
     }
 
     pub(crate) async fn drain_coordinators(&self) -> Infallible {

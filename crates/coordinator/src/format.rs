@@ -9,7 +9,7 @@ use model::call::Address;
 use model::catalog::CatalogChange;
 use model::config::ConfigDigest;
 use model::{
-    CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term,
+    CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term, TxnId,
 };
 use protocol::{ClusterLayout, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
 use roaring::RoaringBitmap;
@@ -99,7 +99,7 @@ model::formats! {
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
-    #[since(V2)] call PauseClients { 0 => is_paused: bool }
+    #[since(V2)] call PauseClients { 0 => is_paused: bool, #[advisory(V3)] 1 => passes: Vec<TxnId> }
     #[since(V2)] call CountClients {}
     #[since(V3)] call GetFinalLocks { 0 => term: Term }
     struct Attestation { 0 => term: Term, 1 => fence: Fence }

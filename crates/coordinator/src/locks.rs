@@ -141,6 +141,15 @@ impl LockManager {
         locks.any(|lock| (0..lock.queue.len()).any(|position| lock.conflicting_holders(position).any(|it| it == txn)))
     }
 
+    /// The transactions that hold an advisory lock for which another waits.
+    pub fn awaited_advisory_holders(&self) -> Vec<TxnId> {
+        let table = self.table.lock();
+        let advisory = table.locks.iter().filter(|(object, _)| matches!(object, Lockable::Advisory { .. }));
+        // Whoever is first in a queue waits for every other holder.
+        let awaited = advisory.filter(|(_, lock)| !lock.queue.is_empty());
+        awaited.flat_map(|(_, lock)| lock.conflicting_holders(0)).collect()
+    }
+
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
         let mut table = self.table.lock();

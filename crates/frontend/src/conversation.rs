@@ -443,7 +443,7 @@ impl Conversation {
         }));
         self.wire.outgoing.flush().await?;
         if self.session.status() == Status::Idle {
-            self.lease.note_locks(self.session.holds_advisory_locks());
+            self.lease.note_locks(self.session.advisory_lock_holder());
             self.lease.become_idle();
         }
         Ok(())

@@ -45,7 +45,7 @@ use std::time::SystemTime;
 use dispatch::{DrawnValues, Fields, OwnSequences, ReadView, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
-use model::{Result, RoleId, SqlError, SqlState, Type};
+use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
@@ -263,8 +263,8 @@ impl Session {
         self.settings.timeout("idle_in_transaction_session_timeout").filter(|_| self.status() != Status::Idle)
     }
 
-    pub fn holds_advisory_locks(&self) -> bool {
-        self.advisory.holds_any()
+    pub fn advisory_lock_holder(&self) -> Option<TxnId> {
+        self.advisory.holder()
     }
 
     /// Runs a wait that comes before a statement, which `statement_timeout` and a cancel end as they would the statement.
