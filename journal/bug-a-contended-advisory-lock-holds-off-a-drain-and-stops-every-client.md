@@ -10,7 +10,7 @@ Those sessions then counted in `TransactionAges` as long transactions that ended
 Letting every holder go on would not do: jobs that also keep a lock of their own would queue again for ever. The leader hands over only after a renewal that gave no pass and found no transaction.
 Locks are granted and handed over as before.
 
-**Cost.** The advisory field `PauseClients.passes`, from cluster version 3. Below it, a drain still waits while a standby's session holds an advisory lock, and pauses nobody meanwhile.
+**Cost.** The advisory field `PauseClients.passes`, from cluster version 3. Below it, a drain still waits while a standby's session holds an advisory lock, and a pause ends as soon as one does.
 A holder that has sent nothing since the last handover is known to its coordinator by its old id, and waits out one pause.
 
 **Tests.** The two reproductions `hang/a-contended-advisory-lock-*`, and `a_pass_admits_its_own_client_once_and_lapses_with_the_next_passes`.
