@@ -69,7 +69,10 @@ fn calls_nothing(node: &ast::Expr) -> bool {
     use ast::Expr as Node;
     match node {
         Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
-        Node::Cast(operand, _) | Node::Prefix(_, operand) | Node::Not(operand) => calls_nothing(operand),
+        // These may call a type's input or output function, which can depend on the session, as a date's does.
+        Node::Cast(operand, _) => matches!(**operand, Node::Literal(_)),
+        Node::Infix(_, operator, _) if operator == "||" => false,
+        Node::Prefix(_, operand) | Node::Not(operand) => calls_nothing(operand),
         Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => calls_nothing(operand),
         Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => {
             calls_nothing(left) && calls_nothing(right)

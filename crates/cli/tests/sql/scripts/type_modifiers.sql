@@ -47,6 +47,9 @@ CREATE TABLE folded AS SELECT CASE WHEN true THEN n ELSE 0 END AS a, coalesce(n,
     at, clock, later, current_timestamp(6) AS j, now()::timestamp(6) AS k FROM fare;
 CREATE TABLE folded_by_session AS SELECT CASE WHEN current_user = 'x' THEN 1.234 ELSE n END AS a, CASE current_schema WHEN 'x' THEN 1.234 ELSE n END AS b,
     CASE WHEN current_setting('timezone') <> '' THEN n ELSE 0 END AS c, CASE WHEN 1 IN (2, 3) OR NULL IS NOT NULL THEN 0 ELSE n END AS d FROM fare;
+CREATE TABLE folded_by_style AS SELECT CASE WHEN date '2020-01-01'::text <> '' THEN n ELSE 0 END AS a, CASE WHEN '2020-01-01'::text::date > '2000-01-01' THEN n ELSE 0 END AS b,
+    CASE WHEN interval '1 day' || '' <> '' THEN n ELSE 0 END AS c, CASE WHEN '{1}'::int[]::text <> '' THEN n ELSE 0 END AS d,
+    CASE WHEN date '2020-01-01' > '2000-01-01' THEN n ELSE 0 END AS e, CASE WHEN 1::text = '1' THEN n ELSE 0 END AS f FROM fare;
 CREATE TABLE folded_within AS SELECT *, b AS again FROM (SELECT coalesce(n, NULL) AS b FROM fare) s;
 CREATE TABLE folded_with AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT b FROM s;
 CREATE TABLE folded_twice AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT s.b FROM s, s o;
