@@ -6,7 +6,7 @@ Now `planner::recursion_limits` passes each limit's *demand* down to the recursi
 Each round gets one more row, its *tally*, which counts the rows that have reached each limit, by a copy of the nodes between. No round follows once all counts are met.
 That is an ordinary plan, so no format changes, it spills, and decorrelation gives each outer value a tally of its own.
 
-A correlated limit becomes a window, which needs its rows sorted. If another limit stands between it and the recursion, that one's rows are sorted as they were made.
+A correlated limit becomes a window, which needs its rows sorted. If another limit or an offset stands between it and the recursion, that one's rows are sorted as they were made.
 Without this it took an arbitrary one (50 for 3); `endless_recursion.sql` has the case.
 
 | Instead | Why not |

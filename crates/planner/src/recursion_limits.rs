@@ -185,7 +185,7 @@ impl Pass<'_> {
 
     /// Whether it is a limit whose rows have no order but that in which a recursion made them.
     fn takes_rows_as_made(&self, node: &Logical) -> bool {
-        matches!(node, Logical::Limit { input, limit: Some(_), .. }
+        matches!(node, Logical::Limit { input, limit: Some(_), .. } | Logical::Limit { input, offset: 1.., .. }
             if self.leads_to_recursion(input) && input.free_columns().is_empty() && self.orders.of(input) < RowOrder::Windowed)
     }
 
