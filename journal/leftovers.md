@@ -1,0 +1,36 @@
+# What reviews found and did not mend
+
+An independent review judged each finding that had neither a fix nor a test. Those that cheap SQL can show have a reproduction and a `bug-NAME.md`. These are the others.
+
+## Bugs without a test
+
+They are in the README's known issues.
+
+| Bug | Why it has no test |
+| --- | --- |
+| Fixes that wait for `raise-version` | Each has a test at the newest version. They need forms that 220bd883 cannot read, and `docs/deploy.md` lists them. |
+| asyncpg, tokio-postgres and JDBC's large writes wait for a machine without power | The printed DSN should be all that a client needs. But these drivers ignore its timeouts, or read them in other units, and a dead machine can send nothing. |
+| [A standby is killed as frozen](progress.md#still-weak) | Seen twice under `strace`, with all reads and flushes hung for 55 s. The cause is not known. The cluster was healthy 6 s later. |
+| [A mirror without its manifest](bug-commits-wait-over-a-minute-for-a-large-manifest.md) holds up commits | It takes some 10,000 commits during one fetch. By reading, a mirror whose every fetch fails after more than a second is kept until then too, though it is no whole copy. |
+| [An export that publishes](bug-a-hung-load-folder-stops-queries-of-other-tables.md) cannot be cancelled | The folder must hang between the last write and the end of publishing. That step is the export's commit, so a cancel could not tell its outcome. |
+| [A second chance is cancelled](bug-a-second-chance-is-cancelled-for-what-it-borrowed.md) at 96 MiB | It needs over 14 MiB that it cannot spill, and others that fill the process at both its attempts. |
+
+## Not bugs
+
+| Finding | Reason |
+| --- | --- |
+| `(SELECT k % 2) IN (0, 5)` under `ROLLUP ((SELECT k % 2))` is NULL in the total row | The key is NULL there. PostgreSQL 15 shows it so too, but computes the expression from one of the group's rows. Without the subquery it agrees with us. |
+| `calendar LEFT JOIN sorted` has its unmatched days last | Nobody wrote the calendar's order. |
+| A recursion's rows change their order through a join with one row, or a filter on `row_number() OVER ()` under a correlated limit | Nobody wrote that order either. |
+| Both sides of a join are sorted, or a product has several rows on each side | Which order survives depends on PostgreSQL's plan. |
+| The isolation specs `partition-key-update-2`, `-3` and `ddl-dependency-locking` | The first to commit wins. The outcome, with its 23505 or 2BP01, is PostgreSQL's for the order of the commits. |
+| Two upserts in opposite orders get 40P01 | So do two UPDATEs, and a retry mends it. |
+| A statement with over 32 MiB of write set gets 40001 if its primary is lost | A statement in flight may fail with a retryable error. |
+| A second `options` in the JDBC URL drops the heartbeats | The user has replaced the printed setting. `docs/deploy.md` says how to add to it. |
+| A product under 1e-4000 fails with 22003 | That is the limit of a numeric, and no wrong value. |
+| `gcd` of long rates is inexact | It depends wholly on the last digits of a quotient, whose precision is the implementation's. |
+| An old view whose aliases swap its table's column names answers otherwise | It now gives PostgreSQL's answer. |
+| `string_agg(DISTINCT '1', ',' ORDER BY '1')` is answered, where PostgreSQL gives 42P10 | It has only one possible answer. |
+| Later fields of a row comparison are computed, and so are their draws | The order of evaluation is open. |
+| A detached table keeps its parent's checks | [As in PostgreSQL](suspicions-rights.md). |
+| A cancel waits a second for the parsing of 1 MB | It is late, and not lost. |
