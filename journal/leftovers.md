@@ -33,4 +33,5 @@ They are in the README's known issues.
 | `string_agg(DISTINCT '1', ',' ORDER BY '1')` is answered, where PostgreSQL gives 42P10 | It has only one possible answer. |
 | Later fields of a row comparison are computed, and so are their draws | The order of evaluation is open. |
 | A detached table keeps its parent's checks | [As in PostgreSQL](suspicions-rights.md). |
+| A portal checks an inlined function's tables at Bind and `pg_authid` at Execute, the reverse of PostgreSQL | It shows only if the role changes between them, and [gives no right](suspicions-rights.md). |
 | A cancel waits a second for the parsing of 1 MB | It is late, and not lost. |
