@@ -449,3 +449,27 @@ bench/benchmarks/close.py --workload bench/workloads/WORKLOAD --rows 50000000 --
 | scattered | 473,426 / 488,224 / 518,415 | 503,436 / 512,903 / 504,051 | 1.03 |
 
 Both medians lie inside 220bd883's range. The queries ran for only 11 to 15 s, so a cost of a few percent could hide there. The close has no sorted INSERT, function or DDL, whose costs are in their entries and were not timed.
+
+26eee475 has the later fixes too. It was measured in the same way, with other data, other queries and twice as many of them:
+
+```sh
+bench/benchmarks/close.py --workload bench/workloads/WORKLOAD --rows 50000000 --via sql --seed 183 --draw 883 --decks 40
+```
+
+| Queries an hour | 220bd883 | 26eee475 | Ratio of medians |
+| --- | --- | --- | ---: |
+| kestrel | 684,379 / 670,805 / 698,919 | 688,985 / 690,503 / 712,734 | 1.01 |
+| scattered | 510,191 / 542,195 / 517,213 | 525,299 / 529,768 / 543,351 | 1.02 |
+
+| Peak MiB | 220bd883 | 26eee475 |
+| --- | --- | --- |
+| kestrel, the coordinator | 84 / 84 / 84 | 89 / 89 / 89 |
+| kestrel, the largest primary | 137 / 135 / 135 | 137 / 139 / 145 |
+| kestrel, all processes together | 1,474 / 1,469 / 1,457 | 1,499 / 1,511 / 1,530 |
+| scattered, the coordinator | 84 / 84 / 85 | 89 / 89 / 89 |
+| scattered, the largest primary | 199 / 193 / 195 | 197 / 197 / 194 |
+| scattered, all processes together | 1,947 / 1,957 / 1,939 | 1,997 / 1,985 / 1,983 |
+
+Each of the twelve runs had 4,000 queries, with none wrong, failed or retried, and no process over its cap or restarted.
+Both medians again lie inside 220bd883's range, so the close shows neither a cost in speed nor a gain. Its queries ran for 20 to 28 s, and that range is 4 to 6% wide.
+Memory did grow: by 5 MiB on the coordinator, and by 2 to 3% over all processes. The cause was not looked for.
