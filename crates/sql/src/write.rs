@@ -606,7 +606,8 @@ impl Binder<'_> {
         table: &Arc<Table>,
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source, RowAddress)> {
-        let (mut scan, source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
+        let (mut scan, mut source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
+        source.row = WholeRow::OfRelation(table.id);
         let address =
             RowAddress { segment_id: source.hidden[0].column, row_id: self.columns.add("row_id", Type::Int8) };
         scan.columns.push((address.row_id, ScanColumn::RowId));
