@@ -113,6 +113,12 @@ impl TransactionAges {
         self.oldest_open = oldest_open;
     }
 
+    /// Called when a pause has run out. What is still open may have waited for the pause itself, as when its client needs a
+    /// second connection. So it counts only if it is seen again, after the others have had their turn.
+    fn forget_open(&mut self) {
+        self.oldest_open = Duration::ZERO;
+    }
+
     fn pause_limit(&self, due_for: Duration) -> Duration {
         (due_for / 2).clamp(FIRST_PAUSE_LIMIT, LONG_PAUSE.max(self.oldest_ended * 3 / 2))
     }
@@ -281,6 +287,7 @@ impl Leader {
             let is_in_vain = began.elapsed() > pause_limit || age >= AGE_OF_LOCK_HOLDER;
             if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
+                ages.forget_open();
                 self.oldest_transaction(false).await;
                 // The transactions that were held back get their turn before the next attempt.
                 sleep(began.elapsed()).await;
@@ -311,5 +318,20 @@ mod tests {
         ages.note(Duration::from_secs(100));
         assert_eq!(ages.pause_limit(hour), Duration::from_secs(300));
         assert_eq!(ages.pause_limit(Duration::ZERO), FIRST_PAUSE_LIMIT);
+    }
+
+    #[test]
+    fn a_transaction_that_ends_as_soon_as_a_pause_has_run_out_earns_no_longer_one() {
+        let hour = Duration::from_secs(3600);
+        let mut ages = TransactionAges::default();
+        ages.note(LONG_PAUSE);
+        ages.forget_open();
+        ages.note(Duration::ZERO);
+        assert_eq!(ages.pause_limit(hour), LONG_PAUSE);
+        ages.note(LONG_PAUSE);
+        ages.forget_open();
+        ages.note(LONG_PAUSE * 2);
+        ages.note(Duration::ZERO);
+        assert_eq!(ages.pause_limit(hour), LONG_PAUSE * 3);
     }
 }
