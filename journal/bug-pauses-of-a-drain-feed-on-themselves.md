@@ -11,4 +11,4 @@ beyond 30 s, though no transaction needed a second. An independent review staged
 
 **What remains.** While such clients always overlap, each pause still runs out, after 30 s at most, and the drain waits. The server cannot tell which connection a transaction waits for. docs/deploy.md says so.
 
-**Test.** `a_transaction_that_ends_as_soon_as_a_pause_has_run_out_earns_no_longer_one`. On a cluster it takes over three minutes to show.
+**Test.** `a_transaction_that_ends_as_soon_as_a_pause_has_run_out_earns_no_longer_one`. On a cluster it takes over four minutes to show: the fifth to seventh pauses lasted 30, 31 and 45 s, and now last 30 s each.
