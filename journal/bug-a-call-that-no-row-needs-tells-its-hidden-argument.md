@@ -9,4 +9,4 @@
   There such a call's notices are dropped, and such a failure keeps only its SQLSTATE. A cast of a computed name to `regclass` or its kin now fails only when a row needs it, whoever asks.
 - **Test:** `rights::a_call_that_no_row_needs_tells_nobody_its_hidden_argument`.
 - **Cost:** Those notices are dropped even where a row does need the call. A call that is made exactly once, as by PERFORM or an assignment, keeps them.
-  A bad constant in LIMIT, a window's frame or `nextval` still fails the statement, as it does for the view's owner.
+  A bad constant in LIMIT or a window's frame still fails the statement, as it does for the view's owner.

@@ -1,10 +1,8 @@
-# CASE does not guard the name of a sequence (open)
+# CASE did not guard the name of a sequence
 
-**Shows.** `CASE WHEN id > 100 THEN nextval(name) ELSE 0 END` fails with 42P01 if the computed name means nothing, though no row takes the branch.
-If `name` is a variable of a SECURITY DEFINER function, its caller reads the value in the message. PostgreSQL answers.
-
-**Cause.** The binder looks the sequence up. It [hides the message](bug-a-call-that-no-row-needs-tells-its-hidden-argument.md) only if a call was made beforehand.
-
-**Still open.** An independent review found it, and no fix has been tried. A bad count in such a branch's LIMIT fails in PostgreSQL too, with the same message.
-
-**Test.** `promise/case-does-not-guard-the-name-of-a-sequence.sql`, an expected failure.
+- **Seen:** `CASE WHEN id > 100 THEN nextval(name) ELSE 0 END` failed with 42P01 if the computed name meant nothing, though no row took the branch.
+  If `name` was a variable of a SECURITY DEFINER function, its caller read the value in the message. PostgreSQL answers.
+- **Cause:** The binder looked the sequence up, and failed at once.
+- **Fix:** If a computed name cannot be looked up, the lookup stays in the plan, and fails for the first row that needs it. So it is for `setval` and `currval`, and in a view. A quoted name fails at once, as before.
+- **Test:** `promise/case-does-not-guard-the-name-of-a-sequence.sql`, and `guarded_sequence_names.sql`.
+- **Cost:** None.

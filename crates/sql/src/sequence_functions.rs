@@ -22,12 +22,21 @@ impl Binder<'_> {
         let mut sequence = None;
         if let Some(first) = args.first_mut() {
             let named = std::mem::replace(first, Expr::TRUE);
+            let is_computed = named.ty() != Type::Unknown;
             let named = coerce_or(named, Type::Reg(Registry::Class), Coercion::Implicit, |_| unknown.clone())?;
             *first = expr::coerce(named, Type::Oid, Coercion::Explicit)?;
             // A segment has no catalog, and so must be given the number.
-            sequence = if first.is_volatile() { None } else { self.constant(first)? };
-            if let Some(oid) = &sequence {
-                *first = Expr::Literal(oid.clone(), Type::Oid);
+            match if first.is_volatile() { Ok(None) } else { self.constant(first) } {
+                Ok(None) => {}
+                Ok(Some(oid)) => {
+                    *first = Expr::Literal(oid.clone(), Type::Oid);
+                    sequence = Some(oid);
+                }
+                // A computed name that means nothing fails only when a row needs it, and so uses no sequence.
+                Err(error) if is_computed && matches!(&error.state.as_str()[..2], "22" | "3F" | "42") => {
+                    sequence = Some(Value::Null)
+                }
+                Err(error) => return Err(error),
             }
         }
         match name {
