@@ -35,6 +35,7 @@ pub struct SessionFacts {
     pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
+    is_in_security_definer: bool,
     search_path: Vec<String>,
     temp_schema: String,
     answers: Vec<(&'static str, (Value, Type))>,
@@ -48,6 +49,7 @@ impl SessionFacts {
             settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
+            is_in_security_definer: session.is_in_security_definer(),
             search_path: session.search_path(),
             temp_schema: session.temp_schema(),
             answers: SESSION_FUNCTIONS.into_iter().filter_map(answer).collect(),
@@ -160,6 +162,10 @@ impl Environment for Evaluator {
 
     fn survey(&self, routine: &Arc<Routine>) -> Result<Survey> {
         self.runtime.survey(routine)
+    }
+
+    fn is_in_security_definer(&self) -> bool {
+        self.facts.is_in_security_definer
     }
 
     fn current_role(&self) -> RoleId {

@@ -108,8 +108,13 @@ impl Binder<'_> {
 
     /// For the failure of a constant, whose message may quote the result of a call.
     pub fn without_hidden_values(&self, error: SqlError) -> SqlError {
+        if self.calls.answered.is_empty() { error } else { self.without_hidden_variables(error) }
+    }
+
+    /// The same where PostgreSQL might not have computed the constant, so that a variable must not be quoted either.
+    pub fn without_hidden_variables(&self, error: SqlError) -> SqlError {
         let is_about_value = matches!(&error.state.as_str()[..2], "0A" | "22" | "3F" | "42");
-        match is_about_value && !self.calls.answered.is_empty() && self.may_have_hidden_value() {
+        match is_about_value && self.may_have_hidden_value() {
             true => SqlError::new(error.state, "a constant is not valid, and is not shown since it may be hidden"),
             false => error,
         }

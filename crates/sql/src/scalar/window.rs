@@ -321,7 +321,7 @@ impl Binder<'_> {
 
     /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
-        match self.value_now(offset)? {
+        match self.value_now(offset).map_err(|error| self.without_hidden_variables(error))? {
             None if offset.columns().is_empty() => Ok(Value::Null),
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.
