@@ -100,6 +100,8 @@ pub(crate) struct Binder<'a> {
     pub shares_volatile_calls: bool,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
+    /// Whether a subquery of an expression is being bound, which no row may come to need.
+    pub is_in_subquery: bool,
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
@@ -162,6 +164,7 @@ impl<'a> Binder<'a> {
             unshared_calls: 0,
             shares_volatile_calls: false,
             subquery_names: HashMap::new(),
+            is_in_subquery: false,
             views: Vec::new(),
             usage: Usage::default(),
             calls: Calls::default(),
