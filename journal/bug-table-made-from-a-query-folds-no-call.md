@@ -1,9 +1,7 @@
-# A table made from a query folds no call (open)
+# A table made from a query folded no call
 
-**Shows.** `CASE WHEN lower('A') = 'a' THEN price ELSE 0 END` makes a `numeric` column, where PostgreSQL makes `numeric(10,2)`. So does a condition with `||`, or with a cast of anything but a literal.
-
-**Cause.** A bound call does not tell whether PostgreSQL takes it for immutable.
-
-**Still open.** [Folding calls was tried](bug-table-made-from-a-query-loses-rare-modifiers.md), and invented a scale, which is worse. It needs each function's volatility as PostgreSQL has it. No other fix has been tried.
-
-**Test.** `wrong/table-made-from-a-query-folds-no-call.sql`, an expected failure.
+- **Seen:** `CASE WHEN lower('A') = 'a' THEN price ELSE 0 END` made a `numeric` column, where PostgreSQL makes `numeric(10,2)`.
+- **Cause:** A bound call does not tell whether PostgreSQL takes it for immutable, and [folding every call](bug-table-made-from-a-query-loses-rare-modifiers.md) invented scales.
+- **Fix:** `sql/src/modifiers.rs` lists the common functions of text and numbers that are immutable in every form. They are folded unless a user's function has the same name. So is `||` of two quoted literals. [Others are not.](bug-table-made-from-a-query-folds-only-common-calls.md)
+- **Test:** `wrong/table-made-from-a-query-folds-no-call.sql`, and `type_modifiers.sql`.
+- **Cost:** None.

@@ -63,27 +63,40 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
     (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
 }
 
-/// A call may be bound to a constant that PostgreSQL does not fold, as `current_user` is. A modifier that is wrongly
-/// kept would round later rows, so no call is trusted.
-fn calls_nothing(node: &ast::Expr) -> bool {
-    use ast::Expr as Node;
-    match node {
-        Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
-        // These may call a type's input or output function, which can depend on the session, as a date's does.
-        Node::Cast(operand, _) => matches!(**operand, Node::Literal(_)),
-        Node::Infix(_, operator, _) if operator == "||" => false,
-        Node::Prefix(_, operand) | Node::Not(operand) => calls_nothing(operand),
-        Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => calls_nothing(operand),
-        Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => {
-            calls_nothing(left) && calls_nothing(right)
-        }
-        Node::And(operands) | Node::Or(operands) => operands.iter().all(calls_nothing),
-        Node::Between { value, low, high, .. } => [value, low, high].into_iter().all(|it| calls_nothing(it)),
-        Node::InList { value, items, .. } => calls_nothing(value) && items.iter().all(calls_nothing),
-        Node::Call(call) => matches!(&*call.name, "coalesce" | "nullif") && call.args.iter().all(calls_nothing),
-        _ => false,
-    }
-}
+/// Built-in functions of which PostgreSQL takes every form for immutable.
+const IMMUTABLE_FUNCTIONS: &[&str] = &[
+    "abs",
+    "ascii",
+    "btrim",
+    "ceil",
+    "ceiling",
+    "char_length",
+    "chr",
+    "floor",
+    "initcap",
+    "left",
+    "lower",
+    "lpad",
+    "ltrim",
+    "md5",
+    "mod",
+    "octet_length",
+    "repeat",
+    "replace",
+    "reverse",
+    "right",
+    "round",
+    "rpad",
+    "rtrim",
+    "sign",
+    "split_part",
+    "starts_with",
+    "strpos",
+    "substr",
+    "translate",
+    "trunc",
+    "upper",
+];
 
 impl Binder<'_> {
     /// Call once a node and its operands have been bound.
@@ -122,7 +135,10 @@ impl Binder<'_> {
                 // Most have no modifier to gain, and their conditions need not be computed.
                 branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.folded_modifier_of(it))?;
                 for ((when, then), (condition, _)) in branches.iter().zip(bound) {
-                    match self.folded(when, condition).filter(|_| operand.as_deref().is_none_or(calls_nothing)) {
+                    match self
+                        .folded(when, condition)
+                        .filter(|_| operand.as_deref().is_none_or(|it| self.is_immutable(it)))
+                    {
                         None => live.push(then),
                         Some(Value::Bool(true)) => {
                             last = Some(then);
@@ -151,9 +167,39 @@ impl Binder<'_> {
         agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
     }
 
+    /// A call may be bound to a constant that PostgreSQL does not fold, as `current_user` is. A modifier that is wrongly
+    /// kept would round later rows, so only the calls that are known to be immutable are trusted.
+    fn is_immutable(&self, node: &ast::Expr) -> bool {
+        use ast::Expr as Node;
+        let holds = |operand: &Node| self.is_immutable(operand);
+        let is_quoted = |operand: &Node| matches!(operand, Node::Literal(ast::Literal::Text(_)));
+        match node {
+            Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
+            // These may call a type's input or output function, which can depend on the session, as a date's does.
+            Node::Cast(operand, _) => matches!(**operand, Node::Literal(_)),
+            Node::Infix(left, operator, right) if operator == "||" => is_quoted(left) && is_quoted(right),
+            Node::Prefix(_, operand) | Node::Not(operand) => holds(operand),
+            Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => holds(operand),
+            Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => holds(left) && holds(right),
+            Node::And(operands) | Node::Or(operands) => operands.iter().all(holds),
+            Node::Between { value, low, high, .. } => holds(value) && holds(low) && holds(high),
+            Node::InList { value, items, .. } => holds(value) && items.iter().all(holds),
+            Node::Call(call) => {
+                let is_known = match (&*call.name, call.args.len()) {
+                    ("coalesce" | "nullif" | "greatest" | "least", _) | ("length", 1) => true,
+                    (name, _) => IMMUTABLE_FUNCTIONS.contains(&name),
+                };
+                is_known
+                    && self.candidate_routines(&call.name).is_ok_and(|routines| routines.is_empty())
+                    && call.args.iter().all(holds)
+            }
+            _ => false,
+        }
+    }
+
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
     fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
-        let mut is_immutable = calls_nothing(node) && !value.is_volatile();
+        let mut is_immutable = self.is_immutable(node) && !value.is_volatile();
         value.visit(&mut |part| {
             is_immutable &= match part {
                 Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => false,

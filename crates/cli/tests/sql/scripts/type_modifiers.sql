@@ -50,6 +50,12 @@ CREATE TABLE folded_by_session AS SELECT CASE WHEN current_user = 'x' THEN 1.234
 CREATE TABLE folded_by_style AS SELECT CASE WHEN date '2020-01-01'::text <> '' THEN n ELSE 0 END AS a, CASE WHEN '2020-01-01'::text::date > '2000-01-01' THEN n ELSE 0 END AS b,
     CASE WHEN interval '1 day' || '' <> '' THEN n ELSE 0 END AS c, CASE WHEN '{1}'::int[]::text <> '' THEN n ELSE 0 END AS d,
     CASE WHEN date '2020-01-01' > '2000-01-01' THEN n ELSE 0 END AS e, CASE WHEN 1::text = '1' THEN n ELSE 0 END AS f FROM fare;
+CREATE FUNCTION reverse(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN $1; END';
+CREATE TABLE folded_by_call AS SELECT CASE WHEN lower('A') = 'a' THEN n ELSE 0 END AS a, CASE upper(btrim(' a')) WHEN 'B' THEN 0 ELSE n END AS b,
+    CASE WHEN length('a' || 'b') = abs(-2) THEN n ELSE 0 END AS c, CASE WHEN greatest(1, round(1.5)) = 2 THEN n ELSE 0 END AS d,
+    CASE WHEN lower(current_user) <> '' THEN n ELSE 0 END AS e, CASE WHEN reverse(1) = 1 THEN n ELSE 0 END AS f,
+    CASE WHEN concat('a', 1) <> '' THEN n ELSE 0 END AS g, CASE WHEN 'a' || date '2020-01-01' <> '' THEN n ELSE 0 END AS h,
+    CASE WHEN upper(to_char(1, '9')) <> '' THEN n ELSE 0 END AS i FROM fare;
 CREATE TABLE folded_within AS SELECT *, b AS again FROM (SELECT coalesce(n, NULL) AS b FROM fare) s;
 CREATE TABLE folded_with AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT b FROM s;
 CREATE TABLE folded_twice AS WITH s AS (SELECT coalesce(n, NULL) AS b FROM fare) SELECT s.b FROM s, s o;
