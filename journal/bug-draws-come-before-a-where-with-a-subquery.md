@@ -4,6 +4,7 @@
 
 **Cause.** Probably that the subquery is a join by then, and its filter does not sink beneath the calls.
 
-**Still open.** The subquery's join would have to sink with the filter. No fix has been tried.
+**Still open.** The subquery's join would have to sink with the filter. `rewrite/pushdown.rs` moves only predicates, and none that reads a subquery's result passes its join.
+A fix must first move an uncorrelated subquery's join beneath the projection that draws, and keep its guard. None has been tried.
 
 **Test.** `wrong/draws-come-before-a-where-with-a-subquery.sql`, an expected failure.
