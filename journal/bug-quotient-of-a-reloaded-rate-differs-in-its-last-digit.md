@@ -1,8 +1,36 @@
-# The quotient of a reloaded rate differs in its last digit (open)
+# The quotient of a reloaded rate differed in its last digit
 
-- **Seen:** An independent review found that `rate::text::numeric / 7 <> rate / 7` in 9 of 3,000 rows, where `rate` is a product of quotients. And of 3,000 values of `rate * kg` that the previous build had stored,
-  231 differed in the 38th digit from those computed afresh. Both were equal before [guard digits](bug-weighted-average-of-equal-rates-differs-from-the-rate.md). A value that was rounded only once, like `rate` itself, still is.
-- **Cause:** Text and earlier files hold 38 digits. A computed value has 15 more, which can tip the rounding of the next step.
-- **Tried:** Arrays and rows had the same fault, and now hold the guard digits. Text cannot, unless a numeric has more than 38 digits, and earlier files never will.
-- **Why the guard digits stay:** Of 1,500 random identities and sums, they mend 156 and spoil one, in which a value under 1e-53 cancels. Without them a difference of running sums was not its term in most rows.
-- **Test:** `wrong/quotient-of-a-reloaded-rate-differs-in-its-last-digit.sql`, an expected failure.
+- **Seen:** An independent review found that `rate::text::numeric / 7 <> rate / 7`, where `rate` is a product of quotients. After a dump and restore a stored `rate * kg` differed from the recomputed one,
+  and the rows broke `CHECK (cost = rate * kg)`. The two were equal before [guard digits](bug-weighted-average-of-equal-rates-differs-from-the-rate.md).
+- **Cause:** Text held 38 digits. A computed value has up to 15 more, which can tip the rounding of the next step.
+- **Fix:** The text and binary formats hold the guard digits, and input and literals take them back (`prints_guard_digits` in `expr/src/numeric/long.rs`). So a product of two quotients is printed as PostgreSQL prints it.
+  `scale`, `min_scale` and `trim_scale` agree with the text.
+- **Test:** The reproduction, the end of `long_numerics.sql` with its round trip through dumps, and the tests of `long.rs`.
+- **Cost:** A client may be sent 53 digits, and a dump that holds such values needs cluster version 3. Printing and reading one uses big integers. `round(x, scale(x))` of one is refused, as any rounding to over 38 digits is.
+  Input of 39 to 53 digits, which was refused, is compared by its first 38, so two inputs that differ only beyond those are equal. `1.000…001`, which would pass for a round number, is still refused.
+- **Still open:** [Values stored before version 3](bug-product-stored-before-an-upgrade-differs-in-its-last-digit.md).
+
+## What was tried
+
+Each candidate was built, and its answers compared with PostgreSQL's on 3,000 random shipments. *Fresh* is 13 identities and billing sums a row. The other columns are 10 comparisons a row of stored rates, costs
+and totals with recomputed ones: as stored, after COPY out and in, and as stored by the previous build and read after the raise. The figures are wrong answers.
+
+| Candidate | Fresh, of 39,000 | Stored, of 30,000 | Restored | Upgraded |
+| --- | --- | --- | --- | --- |
+| No guard digits | 11,508 | 1,880 | 1,880, and 4 of the 10 queries fail | 1,880 |
+| Guard digits, not in text | 0 | 0 | 4,834 | 5,690 |
+| A quotient has none of its own | 0 | 0 | 4,828 | 5,403 |
+| Nor does it use its operands' | 5,344 | 1,909 | 4,220 | 4,686 |
+| A product does not use its operands' | 2,158 | 0 | 3,107 | 3,267 |
+| A table does not hold them | 0 | 4,834 | 4,834 | 5,690 |
+| A product of two quotients has 28 digits | 3,779 | 0 | 0 | 14,825 |
+| Rounded values are compared by 30 digits | 0 | 0 | 0 | 0 |
+| **Text holds them** | 0 | 0 | 0 | 5,690 |
+
+Comparing by 30 digits only looks best. A rate then differed from its own digits written as a literal in 117 of 200 rows, since a literal is exact. And equal keys lie on different segments,
+because stored rows were placed by all 38 digits: a join on the distribution key lost 130 of 3,000 matches, and a unique key could not be trusted.
+
+Leaving out the guard digits whenever the 38 end in eight zeros still left 10 wrong after a restore: repeating digits often cancel, as in `rate * 819`.
+
+A dump made with `--inserts` holds a rate of up to 38 digits as a bare literal, which [is exact](bug-restored-rates-cannot-be-added-up.md), so its product can fail with 22003, also in a CHECK during the restore.
+Counting an assigned literal as a quotient mended that, but broke the rule that exact values are never rounded (`exactness.sql`), and was undone.

@@ -20,7 +20,7 @@ pub struct Numeric {
     pub remainder: Remainder,
 }
 
-/// What a [`Numeric`] lost when it was rounded to 38 digits. Arithmetic uses it, and it is never shown.
+/// What a [`Numeric`] lost when it was rounded to 38 digits. Arithmetic and printing use it.
 ///
 /// It is what must be added to the numeric's magnitude, with at most 15 places. But a value that would have been
 /// rounded to zero has a mantissa of ±1 at 38 places, and its remainder is the whole magnitude, in just 18 digits.
@@ -74,7 +74,7 @@ impl Numeric {
         Self { is_approximate: true, ..self }
     }
 
-    /// As it is printed, without its remainder.
+    /// Its 38 digits, without its remainder.
     #[must_use]
     #[inline]
     pub const fn shown(self) -> Self {
@@ -157,7 +157,7 @@ impl Numeric {
         }
     }
 
-    /// The value as it is shown, in units of the 38th place.
+    /// The value without its remainder, in units of the 38th place.
     pub fn at_full_scale(self) -> i256 {
         /// For each scale, what brings it to 38.
         const FACTORS: [i128; 39] = {
@@ -172,7 +172,7 @@ impl Numeric {
         i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(FACTORS[usize::from(self.scale.min(38))]))
     }
 
-    /// The value as it is shown, without trailing zeros after the point.
+    /// The value without its remainder, or trailing zeros after the point.
     #[must_use]
     pub fn trimmed(mut self) -> Self {
         while self.scale > 0 && self.mantissa % 10 == 0 {

@@ -29,7 +29,7 @@ impl Digest {
     }
 }
 
-/// A numeric counts as it is shown. Which of a group's equal values stands for it, and so its remainder, is up to chance.
+/// A numeric counts by its 38 digits. Which of a group's equal values stands for it, and so its remainder, is up to chance.
 pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
     let shown = |column: &ArrayRef| match column.as_primitive_opt::<Decimal256Type>() {
         Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(|bits| Numeric::unpack(bits).shown().pack())),

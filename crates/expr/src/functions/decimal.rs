@@ -83,8 +83,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up))
         .refined(rounded_type)
         .kernel(|call, args| round_each(call, args, Rounding::Up)),
-    function("scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).scale))),
-    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
+    function("scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::printed_scale(r.numeric(0))))),
+    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::least_scale(r.numeric(0))))),
     // For the terms of a variance, which ends in a quotient anyway.
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     // A sum's terms may underflow, provided that something outweighs them.

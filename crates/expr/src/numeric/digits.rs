@@ -2,7 +2,8 @@
 
 use model::{Numeric, Result, SqlError, Type};
 
-use super::{MAX_DIGITS, fits, overflow, plain_overflow, pow10};
+use super::long::{Long, MOST_PRINTED_DIGITS, as_loaded, prints_guard_digits};
+use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
 
 /// Reads `-12.5e3` and the like. Places beyond `max_scale` are rounded off; without one, all must fit.
@@ -45,16 +46,46 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     Ok(Numeric::new(if trimmed.starts_with('-') { -magnitude } else { magnitude }, scale.max(0) as u8))
 }
 
+/// Reads an unconstrained numeric, which may be one that [`write`] wrote.
+pub(crate) fn load(text: &str) -> Result<Numeric> {
+    parse_with_guard_digits(text).map_or_else(|| parse(text, None).map(as_loaded), Ok)
+}
+
+/// Declines all but what [`write`] writes with more than 38 digits. A driver may send that back with an exponent.
+pub(crate) fn parse_with_guard_digits(text: &str) -> Option<Numeric> {
+    let text = text.trim_ascii();
+    if text.len() <= QUOTIENT_DIGITS as usize || text.len() > 2 * MOST_PRINTED_DIGITS as usize {
+        return None;
+    }
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let scale = u32::try_from(fraction.len() as i64 - i64::from(exponent.parse::<i32>().ok()?)).ok()?;
+    let unsigned = whole.strip_prefix(['-', '+']).unwrap_or(whole);
+    let is_long = scale.max((unsigned.len() + fraction.len()) as u32) > MAX_DIGITS && scale <= MOST_PRINTED_DIGITS;
+    if !is_long || !unsigned.bytes().chain(fraction.bytes()).all(|digit| digit.is_ascii_digit()) {
+        return None;
+    }
+    Long { units: format!("{whole}{fraction}").parse().ok()?, scale }.with_guard_digits()
+}
+
 pub fn write(value: Numeric, out: &mut Vec<u8>) {
     if value.mantissa < 0 {
         out.push(b'-');
+    }
+    if prints_guard_digits(value) {
+        let Long { units, scale } = value.into();
+        return write_with_point(&units.magnitude().to_string(), scale as usize, out);
     }
     let mut buffer = itoa::Buffer::new();
     let digits = match u64::try_from(value.mantissa.unsigned_abs()) {
         Ok(narrow) => buffer.format(narrow),
         Err(_) => buffer.format(value.mantissa.unsigned_abs()),
     };
-    let scale = usize::from(value.scale);
+    write_with_point(digits, value.scale.into(), out);
+}
+
+#[inline]
+fn write_with_point(digits: &str, scale: usize, out: &mut Vec<u8>) {
     let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(scale));
     out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
     if scale > 0 {

@@ -5,7 +5,8 @@
 //! 15 *guard digits*, which the next step uses. A result that would round to zero keeps its first 18 digits, however
 //! far behind the point they lie.
 //!
-//! Invariant: numerics that compare equal have a difference of zero, whatever their guard digits.
+//! Invariants: numerics that compare equal have a difference of zero, whatever their guard digits. Guard digits are
+//! printed and read back, so what is computed from a restored dump is what was computed from its source.
 
 use arrow::datatypes::i256;
 use model::version::{self, FormatVersion};
@@ -21,6 +22,8 @@ use super::{wide_divide_rounding, wide_pow10};
 pub(super) const MOST_QUOTIENT_PLACES: i32 = 1000;
 /// More than a numeric and its guard digits have, and fewer than 256 bits hold.
 const WORKING_DIGITS: u32 = 64;
+/// The most digits that a numeric is printed with.
+pub(crate) const MOST_PRINTED_DIGITS: u32 = MAX_DIGITS + Remainder::GUARD_DIGITS as u32;
 
 /// An earlier build would ignore a remainder, and its answers would then differ from this one's.
 pub fn keeps_remainders() -> bool {
@@ -32,6 +35,26 @@ pub fn keeps_remainders() -> bool {
 pub(crate) fn as_loaded(value: Numeric) -> Numeric {
     let is_long = i32::from(value.scale) >= QUOTIENT_DIGITS && value.mantissa.abs() >= pow10(QUOTIENT_DIGITS as u32);
     if is_long && keeps_remainders() { value.approximate() } else { value }
+}
+
+/// Whatever is printed must be read back, and text is refused if it would lose places that a sum keeps, or if it would
+/// compare equal to a round number, as `1.000…001` would. A value that does so is printed as that number.
+#[inline]
+pub(crate) fn prints_guard_digits(value: Numeric) -> bool {
+    value.has_remainder()
+        && !is_tiny(value)
+        && i32::from(value.scale) >= QUOTIENT_DIGITS
+        && (value.remainder.units == 0 || !is_round(value.mantissa))
+}
+
+/// Whether only zeros follow its first 16 digits.
+fn is_round(mantissa: i128) -> bool {
+    mantissa % pow10(digit_count(mantissa).saturating_sub(QUOTIENT_DIGITS as u32)) == 0
+}
+
+#[inline]
+pub(crate) fn printed_scale(value: Numeric) -> u8 {
+    value.scale + if prints_guard_digits(value) { value.remainder.places as u8 } else { 0 }
 }
 
 /// The places that it has in PostgreSQL, as far as they are known and can matter.
@@ -94,6 +117,13 @@ impl Long {
         fit_keeping(i256::from_le_bytes(bytes), scale, Some(least_places)).map(|it| with_full_scale(it, full_scale))
     }
 
+    /// The numeric that is printed with just these digits, if they are more than 38 and there is one.
+    pub fn with_guard_digits(self) -> Option<Numeric> {
+        let scale = self.scale;
+        let value = self.fit(QUOTIENT_DIGITS as u32).ok().filter(|&it| prints_guard_digits(it))?;
+        (u32::from(value.scale) + u32::from(value.remainder.places) == scale).then_some(value)
+    }
+
     /// The position and value of the first digit in base 10,000.
     fn leading_group(&self) -> (i32, u32) {
         if self.units.sign() == Sign::NoSign {
@@ -132,7 +162,9 @@ pub(super) fn guard_digits(rounded: i128, lost: i256, dropped: u32) -> Remainder
     }
     let places = dropped.min(Remainder::GUARD_DIGITS.into());
     let units = wide_pow10(dropped - places).map_or(0, |unit| wide_divide_rounding(lost, unit).as_i128());
-    Remainder { units: (units * rounded.signum()) as i64, places: places as u16, full_scale: 0 }
+    // Rounded up to a half, they would be read back as the next mantissa's.
+    let units = (units * rounded.signum()).min((pow10(places) - 1) / 2);
+    Remainder { units: units as i64, places: places as u16, full_scale: 0 }
 }
 
 /// The numeric for a value that would round to zero at 38 places, and is not zero.
@@ -221,8 +253,20 @@ pub(super) fn modulo(a: Numeric, b: Numeric) -> Result<Numeric> {
 }
 
 /// Without trailing zeros, unless digits follow those in its remainder.
-pub(crate) fn trimmed(value: Numeric) -> Numeric {
-    if value.remainder.units == 0 { value.trimmed() } else { value }
+pub(crate) fn trimmed(mut value: Numeric) -> Numeric {
+    if value.remainder.units == 0 {
+        return value.trimmed();
+    }
+    while prints_guard_digits(value) && value.remainder.units % 10 == 0 {
+        value.remainder.units /= 10;
+        value.remainder.places -= 1;
+    }
+    value
+}
+
+/// The places that it is printed with, less its trailing zeros.
+pub(crate) fn least_scale(value: Numeric) -> u8 {
+    if prints_guard_digits(value) { printed_scale(trimmed(value)) } else { value.trimmed().scale }
 }
 
 /// The sum of the remainders of a sum's terms. It floats, and keeps its first 36 digits.
@@ -294,8 +338,9 @@ impl RemainderSum {
 mod tests {
     use rand::prelude::*;
 
-    use super::super::{add, compare, divide, from_int, multiply, subtract, transcendental};
+    use super::super::{add, compare, digits, divide, from_int, multiply, subtract, transcendental};
     use super::*;
+    use crate::value_formats::binary;
 
     #[test]
     fn what_exact_arithmetic_makes_equal_compares_equal() {
@@ -313,6 +358,52 @@ mod tests {
             assert_eq!(subtract(times(a, b), times(a, b).shown()).unwrap().mantissa, 0);
             assert_eq!(Numeric::unpack(rate.pack()), rate);
         }
+    }
+
+    #[test]
+    fn guard_digits_are_read_back_from_text_and_binary() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let as_stored = |value: Numeric| Numeric::with_stored_header(value.mantissa, value.stored_header());
+        let mut long = 0;
+        for _ in 0..3000 {
+            let mut amount = || Numeric::new(random.random_range(1..9_999_999), random.random_range(0..5));
+            let [a, b, c] = [(); 3].map(|()| divide(amount(), amount()).unwrap());
+            let rate = multiply(a, b).unwrap();
+            let others = [multiply(rate, c), divide(rate, c), subtract(c, rate), multiply(a, divide(b, b).unwrap())];
+            for value in others.into_iter().flatten().chain([rate]) {
+                if value.has_remainder() && !prints_guard_digits(value) || is_tiny(value) {
+                    continue;
+                }
+                let Long { units, scale } = value.into();
+                let texts = [digits::to_string(value), format!("{units}E-{scale}")];
+                let mut bytes = Vec::new();
+                binary::write_numeric(value, &mut bytes);
+                for loaded in texts.iter().map(|text| digits::load(text)).chain([binary::read_numeric(&bytes, None)]) {
+                    assert_eq!(loaded.map(|it| as_stored(it.approximate())), Ok(as_stored(value)));
+                }
+                long += u32::from(value.has_remainder());
+            }
+        }
+        assert!(long > 5000);
+    }
+
+    #[test]
+    fn long_text_is_refused_if_it_would_lose_digits_or_pass_for_a_round_number() {
+        let [zeros, threes] = ["0", "3"].map(|digit| digit.repeat(38));
+        let refused = [
+            format!("1.{zeros}1"),
+            format!("0.{}", "9".repeat(40)),
+            format!("0.{zeros}1"),
+            format!("{threes}.25"),
+            format!("1.{threes}{}", "3".repeat(15)),
+        ];
+        for text in refused {
+            assert_eq!(digits::load(&text), Err(overflow()), "{text}");
+        }
+        // Just under a half in the 39th digit.
+        let units = format!("{threes}4{}", "9".repeat(20)).parse().unwrap();
+        let value = Long { units, scale: 59 }.fit(0).unwrap();
+        assert!(compare(digits::load(&digits::to_string(value)).unwrap(), value).is_eq());
     }
 
     #[test]

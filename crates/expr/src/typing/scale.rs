@@ -6,7 +6,7 @@
 use model::{Numeric, Result, SqlState, Type, Value};
 
 use super::{Coercion, call, coerce};
-use crate::numeric::{MAX_DIGITS, digit_count, digits::parse};
+use crate::numeric::{MAX_DIGITS, digit_count, digits::parse, digits::parse_with_guard_digits};
 use crate::type_properties::digits;
 use crate::{Expr, Meaning};
 
@@ -19,13 +19,13 @@ pub fn number_literal(text: &str) -> Result<Expr> {
         ));
     }
     match parse(text, None) {
-        Ok(value) => Ok(decimal_literal(value)),
-        // `1e300` fails when it is run, unless it has become a float by then.
-        Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
+        Ok(value) if parse_with_guard_digits(text).is_none() => Ok(decimal_literal(value)),
+        Err(error) if error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE => Err(error),
+        // No `Decimal` holds it. `1e300` fails when it is run, unless it has become a float by then.
+        _ => {
             let input = Box::new(Expr::Literal(Value::Text(text.to_owned()), Type::Unknown));
             Ok(Expr::Cast { input, to: Type::Numeric, explicit: true })
         }
-        Err(error) => Err(error),
     }
 }
 

@@ -3,7 +3,7 @@
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
 use super::{ValueReader, array, fit_text, text};
-use crate::numeric::long::as_loaded;
+use crate::numeric::long::{Long, MOST_PRINTED_DIGITS, as_loaded, printed_scale, prints_guard_digits};
 use crate::numeric::{Rounding, digits, round};
 use crate::reg;
 use crate::time::calendar::days_from_civil;
@@ -76,7 +76,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
 }
 
 /// The words are: the number of groups, the power of 10,000 of the first, the sign, the scale, and the groups.
-fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
+pub(crate) fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
     let (words, rest) = bytes.as_chunks::<2>();
     let words: Vec<u16> = words.iter().map(|&word| u16::from_be_bytes(word)).collect();
     let (&[count, weight, sign, scale], groups) = words.split_first_chunk().ok_or_else(|| malformed(Type::Numeric))?;
@@ -88,8 +88,24 @@ fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
     }
     let spelled: String = groups.iter().map(|group| format!("{group:04}")).collect();
     let exponent = (i32::from(weight as i16) + 1 - i32::from(count)) * 4;
-    let value = digits::parse(&format!("{}0{spelled}e{exponent}", if sign == 0 { '+' } else { '-' }), max_scale)?;
-    round(value, scale.into(), Rounding::TowardsZero)
+    let signed = format!("{}0{spelled}", if sign == 0 { '+' } else { '-' });
+    let parsed = digits::parse(&format!("{signed}e{exponent}"), max_scale);
+    match parsed.and_then(|value| round(value, scale.into(), Rounding::TowardsZero)) {
+        Err(error) if max_scale.is_none() => read_long_numeric(signed, exponent, scale).ok_or(error),
+        result => result,
+    }
+}
+
+/// `signed * 10^exponent` with just `scale` places, for one that has guard digits, or whose last group is padded beyond 38 digits.
+#[cold]
+fn read_long_numeric(mut signed: String, exponent: i32, scale: u16) -> Option<Numeric> {
+    let length = signed.len().checked_add_signed((exponent + i32::from(scale)) as isize)?;
+    // The first group may begin with three zeros.
+    if length > "+0000".len() + MOST_PRINTED_DIGITS as usize {
+        return None;
+    }
+    signed.truncate(length);
+    digits::load(&format!("{signed:0<length$}e-{scale}")).ok()
 }
 
 pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
@@ -124,20 +140,25 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-fn write_numeric(value: Numeric, out: &mut Vec<u8>) {
+pub(crate) fn write_numeric(value: Numeric, out: &mut Vec<u8>) {
     // Groups are aligned on the point, so the last may hold fewer than four of the mantissa's digits.
-    let fraction_groups = value.scale.div_ceil(4);
-    let padding = 10_u128.pow((fraction_groups * 4 - value.scale).into());
+    let scale = printed_scale(value);
+    let fraction_groups = scale.div_ceil(4);
+    let padding = 10_u128.pow((fraction_groups * 4 - scale).into());
     let mut groups = Vec::new();
-    let mut rest = value.mantissa.unsigned_abs();
-    let mut base = 10_000 / padding;
-    while rest > 0 {
-        groups.push((rest % base * (10_000 / base)) as u16);
-        (rest, base) = (rest / base, 10_000);
+    if prints_guard_digits(value) {
+        let pairs = (Long::from(value).units.magnitude() * padding).to_radix_le(100);
+        groups.extend(pairs.chunks(2).map(|group| group.iter().rfold(0, |high, &pair| high * 100 + u16::from(pair))));
+    } else {
+        let mut rest = value.mantissa.unsigned_abs();
+        let mut base = 10_000 / padding;
+        while rest > 0 {
+            groups.push((rest % base * (10_000 / base)) as u16);
+            (rest, base) = (rest / base, 10_000);
+        }
     }
     let weight = if groups.is_empty() { 0 } else { groups.len() as i16 - 1 - i16::from(fraction_groups) };
     let groups = &groups[groups.iter().take_while(|&&group| group == 0).count()..];
-    let header =
-        [groups.len() as u16, weight as u16, if value.mantissa < 0 { NEGATIVE } else { 0 }, value.scale.into()];
+    let header = [groups.len() as u16, weight as u16, if value.mantissa < 0 { NEGATIVE } else { 0 }, scale.into()];
     out.extend(header.iter().chain(groups.iter().rev()).flat_map(|word| word.to_be_bytes()));
 }

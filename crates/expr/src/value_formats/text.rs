@@ -8,7 +8,6 @@ use super::{array, fit_text, float};
 use crate::context::Clock;
 use crate::errors::invalid_syntax;
 use crate::numeric::digits;
-use crate::numeric::long::as_loaded;
 use crate::padding::missing_blanks;
 use crate::reg;
 use crate::time::calendar::{Civil, historical_year};
@@ -37,7 +36,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),
         Type::Float4 | Type::Float8 => read_float(text, ty)?.into(),
         Type::Decimal { scale, .. } => digits::parse(text, Some(scale))?.into(),
-        Type::Numeric => as_loaded(digits::parse(text, None)?).into(),
+        Type::Numeric => digits::load(text)?.into(),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
             match super::plain::read(text.as_bytes(), ty) {
                 Some(value) => value.into(),

@@ -66,3 +66,20 @@ SELECT count(*) FROM weighed WHERE (ARRAY[1, rate, NULL])[2] * kg <> rate * kg O
 -- Rates that come back from text, as those of a dump do, can still be added and multiplied.
 CREATE TABLE reloaded AS SELECT lane, kg, rate::text::numeric AS rate, (rate * kg)::text::numeric AS cost FROM weighed;
 SELECT lane, round(sum(cost), 6), round(avg(rate), 10), round(sum(rate * kg), 6), round(max(rate * rate + 1000000), 6) FROM reloaded GROUP BY lane;
+
+-- Text holds the guard digits, so what is computed from it is what is computed from the rate.
+SELECT lane, min(rate), max(rate * kg), sum(rate), min(rate) / 0.07, -min(rate) / 1000 FROM weighed GROUP BY lane ORDER BY lane;
+SELECT DISTINCT lane, scale(rate), min_scale(rate * 10), trim_scale(rate * 10), ARRAY[rate], to_jsonb(rate), (1 / 2.0) * (lane / 8.0) + 0.125 FROM weighed WHERE lane > 0 ORDER BY lane;
+SELECT count(*) FROM weighed WHERE rate::text::numeric / 0.07 <> rate / 0.07 OR rate::text::numeric * kg <> rate * kg
+    OR to_jsonb(rate)::numeric * kg <> rate * kg OR (ARRAY[rate]::text::numeric[])[1] * kg <> rate * kg;
+SELECT count(*) FROM reloaded WHERE cost <> rate * kg OR cost / kg <> rate;
+CREATE TABLE charged (id int, kg numeric, rate numeric, cost numeric CHECK (cost = rate * kg));
+-- A dump of INSERTs writes a rate of up to 38 digits as an exact literal, whose product would be refused.
+INSERT INTO charged SELECT id, kg, rate, rate * kg FROM weighed WHERE length(trunc(abs(rate))::text) + scale(rate) > 38;
+INSERT INTO charged VALUES (0, 3, 0.1111111111111111111088888888888888888889, 0.3333333333333333333266666666666666666667),
+    (-1, 2, -0.2500000000000000000000000000000000000000, -0.5000000000000000000000000000000000000000);
+SELECT count(*) FROM charged;
+SELECT id, rate, cost, rate = (1.0 / 3) * (1.0 / 3) FROM charged WHERE id <= 0 ORDER BY id;
+SELECT id FROM charged WHERE rate IN (0.1111111111111111111088888888888888888889, '-0.2500000000000000000000000000000000000000') ORDER BY id;
+SELECT 3.14159265358979323846264338327950288419716939937510 * 2, 3.14159265358979323846264338327950288419716939937510::numeric(10, 4),
+    3.14159265358979323846264338327950288419716939937510::float8, 2.50 * 0.2500000000000000000000000000000000000000;
