@@ -500,10 +500,18 @@ impl Catalog {
 
     /// The catalog after all of these changes, or why one of them cannot apply.
     pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
+        self.with_each(changes, Catalog::apply)
+    }
+
+    fn with_each(
+        &self,
+        changes: &[CatalogChange],
+        apply: impl Fn(&mut Catalog, &CatalogChange) -> Result<()>,
+    ) -> Result<Catalog> {
         let mut next = self.clone();
         for change in changes {
             BETWEEN_CHANGES.get().inspect(|between| between());
-            next.apply(change)?;
+            apply(&mut next, change)?;
             next.newest.note(change);
         }
         let repartitioned = changes.iter().filter_map(|change| match change {
