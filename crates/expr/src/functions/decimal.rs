@@ -169,6 +169,9 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
     let places = r.int_or(1, 0);
+    if let Some(unchanged) = numeric::long::with_printed_places(r.numeric(0), places) {
+        return ok(unchanged);
+    }
     if places > MAX_DIGITS.into() {
         return fail!(FEATURE_NOT_SUPPORTED, "rounding to more than {MAX_DIGITS} decimal places is not supported");
     }

@@ -269,6 +269,20 @@ pub(crate) fn least_scale(value: Numeric) -> u8 {
     if prints_guard_digits(value) { printed_scale(trimmed(value)) } else { value.trimmed().scale }
 }
 
+/// The value with so many places, if those reach into its guard digits and leave out only zeros.
+pub(crate) fn with_printed_places(mut value: Numeric, places: i64) -> Option<Numeric> {
+    if places <= value.scale.into() || places > printed_scale(value).into() {
+        return None;
+    }
+    let dropped = (i64::from(printed_scale(value)) - places) as u16;
+    let unit = pow10(dropped) as i64;
+    (value.remainder.units % unit == 0).then(|| {
+        value.remainder.units /= unit;
+        value.remainder.places -= dropped;
+        with_full_scale(value, places as u32)
+    })
+}
+
 /// The sum of the remainders of a sum's terms. It floats, and keeps its first 36 digits.
 #[derive(Clone, Copy, Default)]
 pub struct RemainderSum {

@@ -296,7 +296,8 @@ impl Picture {
         }
         let mut reader = Reader { picture: self, chars: text.chars().peekable(), number: String::new(), sign: None };
         self.marks.iter().for_each(|&mark| reader.read(mark));
-        let value = digits::parse(&format!("{}{}", reader.sign.unwrap_or(' '), reader.number), None)?;
+        let number = format!("{}{}", reader.sign.unwrap_or(' '), reader.number);
+        let value = digits::parse_with_guard_digits(&number).map_or_else(|| digits::parse(&number, None), Ok)?;
         // The integer part must fit the picture's.
         numeric::to_units(
             value,

@@ -83,3 +83,7 @@ SELECT id, rate, cost, rate = (1.0 / 3) * (1.0 / 3) FROM charged WHERE id <= 0 O
 SELECT id FROM charged WHERE rate IN (0.1111111111111111111088888888888888888889, '-0.2500000000000000000000000000000000000000') ORDER BY id;
 SELECT 3.14159265358979323846264338327950288419716939937510 * 2, 3.14159265358979323846264338327950288419716939937510::numeric(10, 4),
     3.14159265358979323846264338327950288419716939937510::float8, 2.50 * 0.2500000000000000000000000000000000000000;
+
+-- A rate is what its own places and its own text make of it.
+SELECT count(*) FROM weighed WHERE round(rate, scale(rate)) <> rate OR trunc(rate * 1000, min_scale(rate * 1000)) <> rate * 1000;
+SELECT count(*) FROM weighed WHERE to_number(abs(rate)::text, '9999.' || repeat('9', 60)) <> abs(rate);
