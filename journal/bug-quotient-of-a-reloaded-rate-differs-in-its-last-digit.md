@@ -6,8 +6,9 @@
 - **Fix:** The text and binary formats hold the guard digits, and input and literals take them back (`prints_guard_digits` in `expr/src/numeric/long.rs`). So a product of two quotients is printed as PostgreSQL prints it.
   `scale`, `min_scale` and `trim_scale` agree with the text.
 - **Test:** The reproduction, the end of `long_numerics.sql` with its round trip through dumps, and the tests of `long.rs`.
-- **Cost:** A client may be sent 53 digits, and a dump that holds such values needs cluster version 3. Printing and reading one uses big integers. `round(x, scale(x))` of one is refused, as any rounding to over 38 digits is.
-  Input of 39 to 53 digits, which was refused, is compared by its first 38, so two inputs that differ only beyond those are equal. `1.000…001`, which would pass for a round number, is still refused.
+- **Cost:** A client may be sent 53 digits, and a dump that holds such values needs cluster version 3. Printing and reading one uses big integers.
+  It brought two wrong answers, both rarer than this one: [long inputs are compared by 38 digits](bug-numerics-that-differ-beyond-38-digits-are-equal.md), and [equal values can print differently](bug-equal-products-differ-as-text-and-jsonb.md).
+- **Review:** An independent review found that `round(x, scale(x))`, `trunc(x, min_scale(x))` and `to_number(x::text, …)` were now refused. They answer again, and `long_numerics.sql` tests them.
 - **Still open:** [Values stored before version 3](bug-product-stored-before-an-upgrade-differs-in-its-last-digit.md).
 
 ## What was tried
