@@ -83,8 +83,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up))
         .refined(rounded_type)
         .kernel(|call, args| round_each(call, args, Rounding::Up)),
-    function("scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).scale))),
-    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
+    function("scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::printed_scale(r.numeric(0))))),
+    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::least_scale(r.numeric(0))))),
     // For the terms of a variance, which ends in a quotient anyway.
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     // A sum's terms may underflow, provided that something outweighs them.
@@ -169,6 +169,9 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
     let places = r.int_or(1, 0);
+    if let Some(unchanged) = numeric::long::with_printed_places(r.numeric(0), places) {
+        return ok(unchanged);
+    }
     if places > MAX_DIGITS.into() {
         return fail!(FEATURE_NOT_SUPPORTED, "rounding to more than {MAX_DIGITS} decimal places is not supported");
     }
