@@ -5,3 +5,4 @@
 - **Fix:** An unconstrained numeric that is read from text, or in binary, with at least 16 places and 17 digits counts as a quotient (`long::as_loaded`), once the cluster version allows it.
 - **Test:** `long_numerics.sql`.
 - **Limit:** A bare literal is still exact, so this does not help a dump made with `--inserts`, nor rows that were loaded earlier.
+- **Cost:** A sum or product of such a value that needs more than 38 digits is rounded there, where it failed with 22003.
