@@ -125,7 +125,8 @@ impl Dispatch {
             known = findings.feedback;
             surprises.extend(findings.surprises);
             if pays && !delivery.has_begun() {
-                return Some(running.revised(known, surprises, began.elapsed()));
+                let may_stop = self.dispatcher.sequences.try_stop(started.query);
+                return may_stop.then(|| running.revised(known, surprises, began.elapsed()));
             }
         }
     }

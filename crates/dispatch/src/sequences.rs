@@ -49,6 +49,29 @@ struct Served {
     user: SequenceUser,
     /// A request that still waited for a sequence's lock would keep its transaction from ending.
     ended: CancellationToken,
+    draws: Mutex<Draws>,
+}
+
+/// A stopped attempt cannot give back what it drew. So an attempt either draws or is stopped for a better plan, never both.
+#[derive(Default)]
+struct Draws {
+    have_begun: bool,
+    last_stopped: Option<u32>,
+}
+
+impl Draws {
+    fn try_begin(&mut self, attempt: u32) -> bool {
+        let is_allowed = Some(attempt) > self.last_stopped;
+        self.have_begun |= is_allowed;
+        is_allowed
+    }
+
+    fn try_stop(&mut self, attempt: u32) -> bool {
+        if !self.have_begun {
+            self.last_stopped = Some(attempt);
+        }
+        !self.have_begun
+    }
 }
 
 /// A query is served until this is dropped.
@@ -69,6 +92,10 @@ impl SequenceServer {
             async move {
                 let has_ended = || SqlError::interrupted("the query has ended");
                 let served = served.ok_or_else(has_ended)?;
+                if matches!(operation, SequenceOperation::Next { .. }) && !served.draws.lock().try_begin(query.attempt)
+                {
+                    return Err(has_ended());
+                }
                 served.ended.run_until_cancelled(served.answer(sequence, operation)).await.ok_or_else(has_ended)?
             }
         });
@@ -76,9 +103,16 @@ impl SequenceServer {
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        let served = Served { view: view.clone(), user: user.clone(), ended: CancellationToken::new() };
+        let served =
+            Served { view: view.clone(), user: user.clone(), ended: CancellationToken::new(), draws: Mutex::default() };
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
+    }
+
+    /// Returns whether the query has drawn nothing, in which case this attempt never will.
+    pub fn try_stop(&self, attempt: QueryId) -> bool {
+        let served = self.0.lock().get(&attempt.number()).cloned();
+        served.is_none_or(|served| served.draws.lock().try_stop(attempt.attempt))
     }
 }
 
@@ -223,5 +257,21 @@ impl OwnSequences {
         leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), drawer).await?;
         self.defined.lock().insert(new.id, new.clone());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_draws_or_is_stopped_but_never_both() {
+        let mut draws = Draws::default();
+        assert!(draws.try_stop(1));
+        assert!(!draws.try_begin(1));
+        assert!(draws.try_stop(2));
+        assert!(draws.try_begin(3));
+        assert!(!draws.try_stop(3));
+        assert!(draws.try_begin(3));
     }
 }
