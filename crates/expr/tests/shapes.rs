@@ -64,7 +64,7 @@ fn what_every_arm_demands_comes_out_of_an_or_unless_it_is_guarded() {
 #[test]
 fn only_the_places_of_quotients_are_ever_rounded_away() {
     let third = || value("/", number("1.0"), number("3"));
-    assert_eq!(sql(value("*", third(), third())), "0.11111111111111111110888888888888888889");
+    assert_eq!(sql(value("*", third(), third())), "0.1111111111111111111088888888888888888889");
     let long = || number("0.33333333333333333333");
     let error = evaluate_constant(&value("*", long(), long()), &Context::default()).unwrap_err();
     assert_eq!(error.state, SqlState::NUMERIC_VALUE_OUT_OF_RANGE);
