@@ -5,6 +5,9 @@
 **Shows.** Both homes of a segment were killed, two seconds apart, under nine writers whose transactions overlapped. The cluster was not `healthy` 120 s later, though every process ran and the segment had two whole copies.
 With one open INSERT it is the same, and it is healthy a second after the COMMIT. No client notices, but an alarm would ring, and `undrain` waits for health.
 
+One fault is enough, if it is a bad link between the two homes. So `faults --features --paged --grid-width 3 --faults 8 --clusters 1 --seed 41876` failed on a loaded machine, where writes took 4.6 s.
+The switchover came 141 s after the link had healed, a tenth of a second after the last long write. Any fault test that waits for health beside such writers can fail in this way.
+
 **Likely cause.** A stand-in has become the primary. The second home can take a role only after a switchover, which rightly waits until no write would be lost. Until then `status` calls that home `syncing`.
 
 **Not tried.** A home that waits only for a switchover could be `up`.
