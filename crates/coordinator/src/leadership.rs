@@ -18,7 +18,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::checkups::Checkups;
 use crate::clients::Clients;
 use crate::handover::Handovers;
-use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog};
+use crate::raft::{Joining, Peers, Punctuality, ReplicatedLog, Verdict};
 use crate::snapshot::Pins;
 use crate::{ClientLease, Leader, LocalLog, checkups, cluster_status, drain, handover, layout, version, vouching};
 
@@ -118,6 +118,12 @@ impl Coordinator {
 
     pub fn leadership(&self) -> Leadership {
         self.leadership.borrow().clone()
+    }
+
+    /// Whether another coordinator answers, and the two of them have left `term` behind. If so, a leader is on its way.
+    pub async fn has_majority_after(&self, term: Term) -> bool {
+        let Some(log) = self.log.get() else { return false };
+        log.log.confirm(term).await == Verdict::Ended
     }
 
     /// Returns at the first change of [`Coordinator::leadership`] after this call, even one before the first poll.

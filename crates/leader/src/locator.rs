@@ -3,6 +3,7 @@
 //! Invariant: this process has at most one link that has not ended, and each new one is told of every open session.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,8 +25,10 @@ use crate::link::{Link, Transport};
 use crate::requests::{self, OpenLink, Renew};
 use crate::server::Server;
 
-/// Longer than an election takes.
+/// Longer than an election takes, unless disks are slow to flush its votes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+/// How long a leader is awaited while a majority is there to elect one.
+const SLOW_ELECTION_PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_LINK_PATIENCE: Duration = Duration::from_secs(1);
 /// A link is renewed this often, and at once when a lease is released.
 const RENEW_EVERY: Duration = Duration::from_millis(100);
@@ -76,7 +79,7 @@ impl Locator {
 
     /// Waits out any election. Returns the leader if a new client is to be forwarded to it, rather than served here.
     pub async fn leader_to_forward_to(&self) -> Result<Option<CoordinatorId>> {
-        let deadline = Instant::now() + ELECTION_PATIENCE;
+        let mut given_up = pin!(self.election_overdue());
         loop {
             let changed = self.coordinator.leadership_changed();
             match self.coordinator.leadership() {
@@ -85,9 +88,25 @@ impl Locator {
                     self.refuse_if_unfit().await?;
                     return Ok((!standbys_have_sessions() || self.fitness.is_impaired()).then_some(leader));
                 }
-                Leadership::Unknown => tokio::time::timeout_at(deadline, changed).await.map_err(|_| no_leader())?,
+                Leadership::Unknown => tokio::select! {
+                    biased;
+                    () = changed => {}
+                    () = &mut given_up => return Err(no_leader()),
+                },
             }
         }
+    }
+
+    /// Returns when it is no use to go on waiting for a leader.
+    async fn election_overdue(&self) {
+        let last_term = self.link.borrow().as_ref().map_or(Term(0), |link| link.term);
+        let _or_it_never_ends = timeout(SLOW_ELECTION_PATIENCE, async {
+            sleep(ELECTION_PATIENCE).await;
+            while self.coordinator.has_majority_after(last_term).await {
+                sleep(ELECTION_PATIENCE).await;
+            }
+        })
+        .await;
     }
 
     /// A client that is forwarded would still depend on this process and its links. Drivers try their next address on 57P03.
@@ -131,7 +150,7 @@ impl Locator {
 
     /// Waits for a link that has not ended.
     pub(crate) async fn link(&self) -> Result<Arc<Link>> {
-        let deadline = Instant::now() + ELECTION_PATIENCE;
+        let mut given_up = pin!(self.election_overdue());
         let mut links = self.link.subscribe();
         loop {
             if let Some(link) = links.borrow_and_update().clone().filter(|link| !link.ended.is_cancelled()) {
@@ -141,10 +160,11 @@ impl Locator {
                 let message = "terminating connection because another coordinator took over";
                 return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
             }
-            if Instant::now() > deadline {
-                return Err(no_leader());
+            tokio::select! {
+                biased;
+                _or_look_at_the_leadership = timeout(RENEW_EVERY, links.changed()) => {}
+                () = &mut given_up => return Err(no_leader()),
             }
-            let _or_look_at_the_leadership = timeout(RENEW_EVERY, links.changed()).await;
         }
     }
 

@@ -5,6 +5,9 @@
 //! it. If the leader is waiting for a processor, the standby waits too, since a successor would inherit the same load. If
 //! the host is silent as well, the machine has most likely gone, and the standby stands sooner than the timer would.
 //!
+//! Each vote is flushed before it counts. So on slow disks an election outlasts that timer, and the next one would undo it. The
+//! timer is therefore also held back for longer after each term that has found no leader.
+//!
 //! Raft is safe whenever anyone stands, so nothing here bears on an answer.
 
 use std::convert::Infallible;
@@ -18,6 +21,7 @@ use interconnect::CallError;
 use model::call::{Call, Lane};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Term};
+use openraft::rt::WatchReceiver;
 use parking_lot::Mutex;
 use protocol::{Lateness, Patience};
 use tokio::time::{Instant, sleep, timeout};
@@ -38,6 +42,8 @@ const ASK_HOST_AFTER: Duration = Duration::from_millis(600);
 const HOST_PATIENCE: Duration = Duration::from_secs(5);
 /// The standbys stand this far apart, so that they do not split the vote.
 const STAGGER: Duration = Duration::from_millis(150);
+/// The time that elections are given stops doubling after so many have failed.
+const MOST_DOUBLINGS: u64 = 3;
 
 /// Asks a host whether its coordinator's control threads are running, or ready to run.
 pub struct IsCoordinatorStarved {
@@ -113,20 +119,56 @@ impl Punctuality {
     }
 }
 
+/// The terms that have begun since one last had a leader.
+struct Elections {
+    last_led: Term,
+    latest: Term,
+    latest_began_at: Instant,
+}
+
+impl Elections {
+    fn starting_in(term: Term) -> Elections {
+        Elections { last_led: term, latest: term, latest_began_at: Instant::now() }
+    }
+
+    fn note(&mut self, term: Term, led_term: Option<Term>) {
+        if term != self.latest {
+            (self.latest, self.latest_began_at) = (term, Instant::now());
+        }
+        self.last_led = led_term.map_or(self.last_led, |led| led.max(self.last_led));
+    }
+
+    /// Each coordinator allows another time, so that they do not split the vote again.
+    fn has_had_its_time(&self, me: CoordinatorId) -> bool {
+        let failed = self.latest.0.saturating_sub(self.last_led.0).saturating_sub(1);
+        let allowed = Duration::from_millis(ELECTION_TIMEOUT_MS.0 << failed.min(MOST_DOUBLINGS));
+        failed == 0 || self.latest_began_at.elapsed() >= allowed + allowed / 2 * u32::from(me.0)
+    }
+}
+
 pub(super) async fn time_elections(peers: Arc<Peers>, raft: Raft, store: Store) {
     tokio::select! {
-        never = hold_back_the_timer(&peers.punctuality, &raft) => match never {},
+        never = hold_back_the_timer(&peers, &raft, &store) => match never {},
         never = consult_the_leaders_host(&peers, &raft, &store) => match never {},
     }
 }
 
 /// The timer is off unless this turns it on, so a coordinator that wakes from a pause notes its own lateness first.
-async fn hold_back_the_timer(punctuality: &Punctuality, raft: &Raft) -> Infallible {
+async fn hold_back_the_timer(peers: &Peers, raft: &Raft, store: &Store) -> Infallible {
+    let punctuality = &peers.punctuality;
     let mut awake_since = Instant::now();
+    let mut elections = Elections::starting_in(store.image().term());
     loop {
+        let led_term = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.current_leader.map(|_| Term(metrics.current_term))
+        };
+        elections.note(store.image().term(), led_term);
         let limit = punctuality.patience().stretch(TIMER_SILENCE);
         let is_leader_silent = |last: LeaderMessage| last.at.elapsed() >= limit && awake_since.elapsed() >= PAUSE;
-        raft.runtime_config().elect(punctuality.last_message().is_none_or(is_leader_silent));
+        let may_stand = punctuality.last_message().is_none_or(is_leader_silent) && elections.has_had_its_time(peers.me);
+        raft.runtime_config().elect(may_stand);
         let due = Instant::now() + LOOK_EVERY;
         tokio::time::sleep_until(due).await;
         let delay = due.elapsed();
