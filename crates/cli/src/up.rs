@@ -199,7 +199,7 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
     let network = cluster.network()?;
     let began = Instant::now();
     let mut writable_since = None;
-    let mut last_unblocked = began;
+    let mut blocked_since = None;
     loop {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.
         for (host, folder) in &cluster.hosts {
@@ -220,11 +220,12 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             return Ok(status);
         }
         match status.blocking_error() {
-            Some(error) if last_unblocked.elapsed() > ERROR_PATIENCE => {
+            // The time counts from the first sight of an error, since a status may itself take longer than that.
+            Some(error) if blocked_since.get_or_insert_with(Instant::now).elapsed() > ERROR_PATIENCE => {
                 bail!("the cluster is running, but does not take writes: {error}")
             }
             Some(_) => {}
-            None => last_unblocked = Instant::now(),
+            None => blocked_since = None,
         }
         if began.elapsed() > TIME_LIMIT {
             let dir = dir.display();
