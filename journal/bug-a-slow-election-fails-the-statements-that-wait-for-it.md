@@ -10,4 +10,4 @@ a second coordinator answers and the two have begun a later term. With flushes o
 
 **Test.** `promise/a-slow-election-fails-the-statements-that-wait-for-it.py`.
 
-**Cost.** After two split votes in a row, the third comes 1 to 3 s later than it did. If a candidate dies in a late round, the next may be 16 s away. Without a majority, `57P03` comes as soon as before.
+**Cost.** After two split votes in a row, the third comes 1 to 3 s later than it did. If a candidate dies in a late round, the next may be 16 s away. Without a majority, `57P03` comes as soon as before if the others are down, and a second later if they are silent.
