@@ -101,6 +101,30 @@ impl Statistics {
         known.as_ref().map(|known| known.statistics.clone())
     }
 
+    /// Those of just the rows that `view` sees, however few have changed since they were last gathered.
+    pub async fn current(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
+        let storages: Storages = table.storages().collect();
+        let now = view.snapshot.rows_changed(&storages);
+        let entry = self.entry(storages, &view.catalog);
+        let mut known = entry.lock().await;
+        let sees_the_latest = view.is_fresh && view.work.changed_rows.is_empty();
+        if let Some(known) = known.as_ref().filter(|known| sees_the_latest && known.gathered_at == now) {
+            return Some(known.statistics.clone());
+        }
+        let statistics = self.gather(table, view).await?;
+        if sees_the_latest {
+            *known = Some(Known { statistics: statistics.clone(), gathered_at: now });
+        }
+        Some(statistics)
+    }
+
+    /// Whether those that the planner is given hold no value but of rows that `view` sees.
+    pub async fn are_of_live_rows(&self, table: &Table, view: &ReadView) -> bool {
+        let Some(whole) = view.catalog.get(table.id).and_then(|it| view.catalog.table_of(it)) else { return false };
+        let Some(current) = self.current(&whole, view).await.filter(|it| !it.has_deleted_rows) else { return false };
+        self.of(table, view).await.is_some_and(|given| Arc::ptr_eq(&given, &current))
+    }
+
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
         let up = (0..table.segments).map(SegmentId).filter(|&segment| view.leader.is_up(segment));

@@ -9,6 +9,8 @@ use crate::{ColumnNumber, Value};
 pub struct TableStatistics {
     pub rows: f64,
     pub columns: BTreeMap<ColumnNumber, ColumnStatistics>,
+    /// Whether the least, greatest and commonest values may be those of rows that have been deleted.
+    pub has_deleted_rows: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -666,3 +666,20 @@ async fn a_partitions_owner_cannot_draw_a_statement_that_is_meant_for_its_siblin
     admin.run("ALTER TABLE t RENAME PARTITION FOR (1) TO hers; ALTER TABLE t TRUNCATE PARTITION his").await;
     assert_eq!(admin.value("TABLE t").await, "1");
 }
+
+#[tokio::test]
+async fn statistics_do_not_tell_what_was_deleted_before_a_grant() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    // So few rows go that statistics stay cached and files stay as they are.
+    admin
+        .run(
+            "CREATE TABLE t AS SELECT n, CASE WHEN n % 50 = 0 THEN 987654321 ELSE 7 END AS account
+            FROM generate_series(1, 30000) n; GRANT SELECT ON t TO ann",
+        )
+        .await;
+    let shown = "SELECT concat(most_common_vals, histogram_bounds) FROM pg_stats WHERE attname = 'account'";
+    assert!(ann.value(shown).await.contains("987654321"));
+    admin.run("REVOKE SELECT ON t FROM ann; DELETE FROM t WHERE account > 7; GRANT SELECT ON t TO ann").await;
+    assert!(!ann.value(shown).await.contains("987654321"));
+    assert!(admin.value(shown).await.contains('7'));
+}

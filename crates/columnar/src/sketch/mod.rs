@@ -75,6 +75,10 @@ impl Sketch {
                 let Some(sketch) = sketch.columns.get_mut(&column.number) else { continue };
                 let ends = [column.zone.min, column.zone.max].map(|key| value_of_key(column.ty.layout(), key));
                 ends.iter().flatten().for_each(|value| widen(&mut sketch.bounds, value));
+                // The file may not be in the sample, and these ends may be those of its deleted rows.
+                if file.live_rows() < u64::from(file.summary.rows) {
+                    sketch.deleted_rows = sketch.deleted_rows.max(1.0);
+                }
             }
         }
         Ok(sketch)
@@ -138,7 +142,8 @@ impl Sketch {
 
     pub fn statistics(&self) -> TableStatistics {
         let columns = self.columns.iter().map(|(number, column)| (*number, column.statistics()));
-        TableStatistics { rows: self.rows.round(), columns: columns.collect() }
+        let has_deleted_rows = self.columns.values().any(|column| column.deleted_rows > 0.0);
+        TableStatistics { rows: self.rows.round(), columns: columns.collect(), has_deleted_rows }
     }
 }
 

@@ -36,7 +36,14 @@ pub fn grown_freight(schema: &str, growth: f64) -> Freight {
     let statistics = catalog.catalog.tables().map(|table| {
         let (name, rows) = (table.name.name.as_str(), rows(&table.name.name));
         let columns = table.columns.iter().map(|it| (it.number, column(name, rows, &it.name, it.ty, growth)));
-        (table.id, Arc::new(TableStatistics { rows: grown(rows, growth), columns: columns.collect() }))
+        (
+            table.id,
+            Arc::new(TableStatistics {
+                rows: grown(rows, growth),
+                columns: columns.collect(),
+                has_deleted_rows: false,
+            }),
+        )
     });
     Freight {
         statistics: statistics.collect(),

@@ -26,9 +26,11 @@ impl Session {
         style: ExplainStyle,
         view: ReadView,
     ) -> Result<Outcome> {
-        // This rule makes a filter of a column's commonest values, which a view may be there to hide.
+        // This rule makes a filter of a column's commonest values, which a view may hide, or which may have been deleted.
         let mut disabled = self.settings.disabled_rules();
-        if statement.query().is_some_and(|query| !self.may_read_every_table(query, &view)) {
+        if let Some(query) = statement.query()
+            && !self.may_see_window_keys(query, &view).await
+        {
             disabled.insert(Rule::CommonKeyWindowSplit);
         }
         let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
@@ -38,14 +40,28 @@ impl Session {
         outcome
     }
 
-    fn may_read_every_table(&self, query: &Query, view: &ReadView) -> bool {
-        let mut may_read = true;
-        query.root.visit(&mut |node| {
-            if let Logical::Scan(scan) = node {
-                may_read &= view.may_read(self.current_role(), scan.table.id);
-            }
+    async fn may_see_window_keys(&self, query: &Query, view: &ReadView) -> bool {
+        let mut tables = Vec::new();
+        let mut has_window = false;
+        query.root.visit(&mut |node| match node {
+            Logical::Scan(scan) => tables.push(scan.table.clone()),
+            Logical::Window { .. } => has_window = true,
+            _ => {}
         });
-        may_read
+        let role = self.current_role();
+        if view.catalog.roles().is_superuser(role) {
+            return true;
+        }
+        if !has_window {
+            return false;
+        }
+        let statistics = &self.warehouse.dispatcher.statistics;
+        for table in tables {
+            if !view.may_read(role, table.id) || !statistics.are_of_live_rows(&table, view).await {
+                return false;
+            }
+        }
+        true
     }
 
     async fn plan_or_run(

@@ -1,10 +1,12 @@
 //! `pg_stats`: the planner's statistics, which are gathered as it is read if they are stale.
+//!
+//! Invariant: only a superuser is shown a value of a deleted row. Another role may have been given the table since.
 
 use std::sync::Arc;
 
 use expr::system::Request;
 use model::catalog::{Table, TableColumn};
-use model::statistics::ColumnStatistics;
+use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{Type, Value};
 use system::{Module, NULL, any_array, array, relation};
 
@@ -59,7 +61,7 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
             && is_wanted(TABLE, &table.name.name)
             && (!table.name.is_temporary() || table.name.schema == own_temp_schema)
             && view.may_read(live.watcher.role, table.id)
-            && let Some(statistics) = live.dispatcher.statistics.of(table, view).await
+            && let Some(statistics) = shown_statistics(live, table).await
             && statistics.rows > 0.0
         {
             described.extend(table.columns.iter().filter_map(|column| {
@@ -73,6 +75,22 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
         }
     }
     described
+}
+
+async fn shown_statistics(live: &Live, table: &Table) -> Option<Arc<TableStatistics>> {
+    let view = &live.watcher.view;
+    if view.catalog.roles().is_superuser(live.watcher.role) {
+        return live.dispatcher.statistics.of(table, view).await;
+    }
+    let mut statistics = live.dispatcher.statistics.current(table, view).await?;
+    if statistics.has_deleted_rows {
+        for column in Arc::make_mut(&mut statistics).columns.values_mut() {
+            column.frequent.clear();
+            column.min = Value::Null;
+            column.max = Value::Null;
+        }
+    }
+    Some(statistics)
 }
 
 fn single(number: f64) -> f64 {
