@@ -413,7 +413,9 @@ impl Settings {
 }
 
 pub(crate) fn is_for_superusers(name: &str) -> bool {
-    definition(name).is_some_and(|definition| definition.name.starts_with("ledgerline."))
+    // It chooses what the names in another role's SECURITY DEFINER function mean.
+    name.eq_ignore_ascii_case("plpgsql.variable_conflict")
+        || definition(name).is_some_and(|definition| definition.name.starts_with("ledgerline."))
 }
 
 pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {

@@ -683,3 +683,30 @@ async fn statistics_do_not_tell_what_was_deleted_before_a_grant() {
     assert!(!ann.value(shown).await.contains("987654321"));
     assert!(admin.value(shown).await.contains('7'));
 }
+
+#[tokio::test]
+async fn a_caller_cannot_choose_what_the_names_in_a_function_mean() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    for sql in [
+        "SET plpgsql.variable_conflict = use_column",
+        r#"SET "PLpgSQL.Variable_Conflict" = use_column"#,
+        "RESET plpgsql.variable_conflict",
+        "SELECT set_config('plpgsql.variable_conflict', 'use_column', false)",
+        "ALTER ROLE ann SET plpgsql.variable_conflict = use_column",
+        "CREATE FUNCTION f() RETURNS int SET plpgsql.variable_conflict = use_column LANGUAGE sql AS 'SELECT 1'",
+    ] {
+        assert_eq!(state_of(&ann, sql).await, "42501", "{sql}");
+    }
+    admin.run("ALTER ROLE ann SET plpgsql.variable_conflict = use_variable").await;
+}
+
+#[tokio::test]
+async fn a_dismissed_superusers_session_cannot_set_what_only_superusers_may() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    let set = "SELECT set_config('ledgerline.force_spill', 'off', false)";
+    admin.run("ALTER ROLE ann SUPERUSER").await;
+    ann.run("SET SESSION AUTHORIZATION ann").await;
+    ann.run(set).await;
+    admin.run("ALTER ROLE ann NOSUPERUSER").await;
+    assert_eq!(state_of(&ann, set).await, "42501");
+}
