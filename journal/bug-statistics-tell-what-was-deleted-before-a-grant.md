@@ -6,4 +6,4 @@
 - **Fix:** Any role but a superuser is shown statistics of its own snapshot, and no values while the table's files hold deleted rows. `EXPLAIN` goes by the same rule.
 - **Test:** `rights::statistics_do_not_tell_what_was_deleted_before_a_grant`, `security/explain-prints-the-common-values-of-deleted-rows.py`.
 - **Cost:** For such a role and table, `most_common_vals`, `most_common_freqs` and `histogram_bounds` are NULL until compaction or `VACUUM`, and `EXPLAIN` does not split a window.
-  Its `pg_stats`, or `EXPLAIN` of a window, gathers statistics again after any change. Estimated row counts still follow the deleted rows.
+  Its `pg_stats`, or `EXPLAIN` of a window, gathers statistics anew. Estimated row counts still follow the deleted rows.

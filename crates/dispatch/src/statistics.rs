@@ -103,17 +103,11 @@ impl Statistics {
 
     /// Those of just the rows that `view` sees, however few have changed since they were last gathered.
     pub async fn current(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
-        let storages: Storages = table.storages().collect();
-        let now = view.snapshot.rows_changed(&storages);
-        let entry = self.entry(storages, &view.catalog);
-        let mut known = entry.lock().await;
-        let sees_the_latest = view.is_fresh && view.work.changed_rows.is_empty();
-        if let Some(known) = known.as_ref().filter(|known| sees_the_latest && known.gathered_at == now) {
-            return Some(known.statistics.clone());
-        }
         let statistics = self.gather(table, view).await?;
-        if sees_the_latest {
-            *known = Some(Known { statistics: statistics.clone(), gathered_at: now });
+        if view.is_fresh && view.work.changed_rows.is_empty() {
+            let storages: Storages = table.storages().collect();
+            let known = Known { statistics: statistics.clone(), gathered_at: view.snapshot.rows_changed(&storages) };
+            *self.entry(storages, &view.catalog).lock().await = Some(known);
         }
         Some(statistics)
     }
