@@ -49,3 +49,19 @@ It ran no code with another role's rights. These held:
 | Renames | A superuser's rename of a column calls nothing in her views, and stores no hidden value in them. Views from an earlier build were not staged: `define_again` binds with no call made. |
 | Labels | A partition's owner cannot change the table's distribution or templates by a label. |
 | Advisory locks | Another session's cannot be freed, and one with a table's number does not lock the table. |
+
+A fourth review found that [statistics tell what was deleted](bug-statistics-tell-what-was-deleted-before-a-grant.md), that a caller could
+[choose what a function's names mean](bug-a-caller-chooses-what-the-names-in-a-function-mean.md), and that [a planted `length`](bug-a-planted-length-replaces-the-built-in-for-a-char.md) ran as a superuser. These held:
+
+| Subject | What held |
+| --- | --- |
+| Syntax | No function on the caller's path takes over `coalesce`, `trim`, `substring`, `extract`, `AT TIME ZONE`, `current_user`, a cast, or some 25 other forms. |
+| Masks | A reader's cast is never tried on a masked branch, a deleted row or another partition's row. A function inlined in a view sees none of its columns or WITH queries. |
+| Statistics | Not of uncommitted rows, a dropped or retyped column, a detached or sibling partition, or a SECURITY DEFINER function's temporary table. |
+| SECURITY DEFINER | Its search path survives handlers and a cursor's `set_config`, and a temporary table does not pass `pg_temp` at its end. Its cursors and `lastval` are closed to the caller. |
+| Sequences | Internal functions cannot be named. Computed names, defaults, `ADD COLUMN`, views and `RESTART IDENTITY` all need the right. |
+| Roles | An open change of a role's password or settings gets `40001` once that role is a superuser. |
+| Dumps | Hostile names of windows, WITH queries, arguments and `EXTRACT` fields are quoted, as are functions' settings. |
+
+As in PostgreSQL, a function that a view calls looks up names by the reader's path, so a masking function must write `pg_catalog.left`. A role that may create on a
+superuser's path can also plant a closer match than any built-in, such as `lower(varchar)`. After `EXCHANGE`, whoever could read the staging table reads the rows that came out.

@@ -710,3 +710,18 @@ async fn a_dismissed_superusers_session_cannot_set_what_only_superusers_may() {
     admin.run("ALTER ROLE ann NOSUPERUSER").await;
     assert_eq!(state_of(&ann, set).await, "42501");
 }
+
+#[tokio::test]
+async fn a_planted_function_does_not_replace_a_built_in_of_the_same_types() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    for (function, ty, answer) in [
+        ("length", "char(3)", "1"),
+        ("char_length", "char(3)", "1"),
+        ("character_length", "char(3)", "1"),
+        ("octet_length", "char(3)", "3"),
+        ("int4", "\"char\"", "97"),
+    ] {
+        ann.run(&format!("CREATE FUNCTION {function}({ty}) RETURNS int LANGUAGE sql AS 'SELECT -1'")).await;
+        assert_eq!(admin.value(&format!("SELECT {function}('a'::{ty})")).await, answer, "{function}");
+    }
+}

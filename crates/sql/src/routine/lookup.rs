@@ -170,6 +170,10 @@ fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type>
     match (name, types, built_in) {
         // In PostgreSQL these are syntax, take any type, or are a cast that is tried when no function is found.
         ("coalesce" | "pg_typeof", ..) => Vec::new(),
+        // PostgreSQL has these for just this type, where the call here is bound as one of a text.
+        ("length" | "char_length" | "character_length", [Type::Char(_)], _) | ("int4", [Type::InternalChar], _) => {
+            types.to_vec()
+        }
         ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "date" | "timestamptz", [ty], _) => {
             if ty.is_string() || *ty == Type::Unknown { Vec::new() } else { vec![*ty] }
         }
