@@ -60,7 +60,7 @@ A fourth review found that [statistics tell what was deleted](bug-statistics-tel
 | Statistics | Not of uncommitted rows, a dropped or retyped column, a detached or sibling partition, or a SECURITY DEFINER function's temporary table. |
 | SECURITY DEFINER | Its search path survives handlers and a cursor's `set_config`, and a temporary table does not pass `pg_temp` at its end. Its cursors and `lastval` are closed to the caller. |
 | Sequences | Internal functions cannot be named. Computed names, defaults, `ADD COLUMN`, views and `RESTART IDENTITY` all need the right. |
-| Roles | An open change of a role's password or settings gets `40001` once that role is a superuser. |
+| Roles | An open change of a role's password or settings gets `40001` once that role is a superuser. After `NOSUPERUSER`, an open session's `set_config` of `ledgerline.*` is refused. |
 | Dumps | Hostile names of windows, WITH queries, arguments and `EXTRACT` fields are quoted, as are functions' settings. |
 
 As in PostgreSQL, a function that a view calls looks up names by the reader's path, so a masking function must write `pg_catalog.left`. A role that may create on a

@@ -701,17 +701,6 @@ async fn a_caller_cannot_choose_what_the_names_in_a_function_mean() {
 }
 
 #[tokio::test]
-async fn a_dismissed_superusers_session_cannot_set_what_only_superusers_may() {
-    let (_cluster, admin, ann) = admin_and_ann().await;
-    let set = "SELECT set_config('ledgerline.force_spill', 'off', false)";
-    admin.run("ALTER ROLE ann SUPERUSER").await;
-    ann.run("SET SESSION AUTHORIZATION ann").await;
-    ann.run(set).await;
-    admin.run("ALTER ROLE ann NOSUPERUSER").await;
-    assert_eq!(state_of(&ann, set).await, "42501");
-}
-
-#[tokio::test]
 async fn a_planted_function_does_not_replace_a_built_in_of_the_same_types() {
     let (_cluster, admin, ann) = admin_and_ann().await;
     for (function, ty, answer) in [

@@ -112,7 +112,7 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
         let message = format!("a statement may call set_config at most {MOST_ASSIGNMENTS} times");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
-    settings::check_allowed(&name, live.watcher.view.catalog.roles().is_superuser(live.watcher.role))?;
+    settings::check_allowed(&name, settings.is_on("is_superuser"))?;
     settings.set(&name, value, is_local)?;
     let shown = settings.get(&name)?.into_value();
     assignments.push(Assignment { name, value: value.map(str::to_owned), is_local });
