@@ -38,6 +38,7 @@ pub struct SessionFacts {
     is_in_security_definer: bool,
     search_path: Vec<String>,
     temp_schema: String,
+    segments: u16,
     answers: Vec<(&'static str, (Value, Type))>,
 }
 
@@ -52,6 +53,7 @@ impl SessionFacts {
             is_in_security_definer: session.is_in_security_definer(),
             search_path: session.search_path(),
             temp_schema: session.temp_schema(),
+            segments: session.segments(),
             answers: SESSION_FUNCTIONS.into_iter().filter_map(answer).collect(),
         }
     }
@@ -192,14 +194,14 @@ impl Environment for Evaluator {
         known.map(|(_, answer)| Ok(answer.clone()))
     }
 
+    fn segments(&self) -> u16 {
+        self.facts.segments
+    }
+
     // Only definitions ask for the rest, and only queries are bound here.
 
     fn fresh_id(&self) -> u64 {
         unreachable!("a query makes no storage")
-    }
-
-    fn segments(&self) -> u16 {
-        1
     }
 
     fn new_table_segments(&self) -> u16 {

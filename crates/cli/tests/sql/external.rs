@@ -307,3 +307,17 @@ async fn a_bucket_is_read_and_written_like_the_load_folder() {
     assert_duckdb_reads_mixed(&format!("read_csv('{root}/one.csv', types = {{'price': 'numeric'}})")).await;
     assert!(!names_in(&fetched.join("out")).iter().any(|name| name.starts_with("_writing")));
 }
+
+#[tokio::test]
+async fn a_function_reads_an_external_table_that_logs_its_errors() {
+    let (_cluster, session, folder) = with_folder().await;
+    fs::write(folder.join("a.csv"), "1\ntwo\n3\n").unwrap();
+    session
+        .run(
+            "CREATE EXTERNAL TABLE t (n int) LOCATION ('a.csv') FORMAT 'csv' LOG ERRORS SEGMENT REJECT LIMIT 5;
+            CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT sum(n) FROM t); END'",
+        )
+        .await;
+    assert_eq!(session.value("SELECT total()").await, "4");
+    assert_eq!(session.value("SELECT rawdata FROM t_errors").await, "two");
+}
