@@ -65,3 +65,17 @@ A fourth review found that [statistics tell what was deleted](bug-statistics-tel
 
 As in PostgreSQL, a function that a view calls looks up names by the reader's path, so a masking function must write `pg_catalog.left`. A role that may create on a
 superuser's path can also plant a closer match than any built-in, such as `lower(varchar)`. After `EXCHANGE`, whoever could read the staging table reads the rows that came out.
+
+A fifth review found that [an external table's error quoted a hidden column](bug-an-external-tables-error-quotes-a-hidden-column.md). It ran no code with another role's rights. These held:
+
+| Subject | What held |
+| --- | --- |
+| Settings | Of PostgreSQL 15's 359, an ordinary role can set five here that it cannot there: `lc_messages`, which can only be `C`, and four `jit_*`, which are ignored. `ALTER ROLE ... RESET ALL` keeps a superuser's setting. |
+| EXPLAIN | No window's common key is printed from a subquery, a WITH, a write or `gp_stat_query_nodes`, nor after an UPDATE or a retyping that masks it. |
+| Console | It shows and cancels no other role's query. A superuser's visit and scrape called none of 416 planted functions. |
+| External tables | No file is reached by COPY in a function, `LIKE`, `ATTACH`, a view of her own, or altering an external table that she owns. |
+| Error logs | The table's reader cannot read or empty its log. A planted log gets no rows, even after a rename, and a table of hers that takes the old name does not take the log. |
+| Old snapshots | A right that came after a TRUNCATE, a dropped or retyped column, a REFRESH, or a replaced view or function gives `40001`, whether by grant, membership, ownership or schema. |
+| Portals | One that was bound before `NOSUPERUSER` alters no role and sets no role or setting. A function's query is checked anew when the caller runs it after a SECURITY DEFINER function has. |
+
+PostgreSQL 15 was seen to reveal these too: rows that were deleted before a grant, to a snapshot older than both; an added column's first default, in `attmissingval`; and `pg_authid`, to a portal bound before `NOSUPERUSER`.

@@ -53,6 +53,7 @@ fn csv(criterion: &mut Criterion) {
         origin: plan::CopyOrigin::Client,
         rejects: None,
         partitions: None,
+        hides_values: false,
     };
     let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());
     group.bench_function("parse", |bencher| {

@@ -30,7 +30,7 @@ pub use folder::{Listed, LoadFolder, no_load_folder, pattern_for};
 pub use folder_threads::FolderThread;
 pub use parser::Parser;
 pub use partitions::no_partition;
-pub use piece::{Piece, Rejection};
+pub use piece::{Piece, Rejection, fault_of_row};
 pub use sharing::{HostFiles, MatchedFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;

@@ -53,7 +53,7 @@ pub struct Rejection<'a> {
 }
 
 /// Returns an error that a row's own data has caused, and so may reject it. Fails with any other, such as a want of memory.
-pub(crate) fn fault_of_row(error: SqlError) -> Result<SqlError> {
+pub fn fault_of_row(error: SqlError) -> Result<SqlError> {
     // The last two classes are for values that are beyond a type's limits, or in a spelling that it does not take.
     let is_of_value = matches!(&error.state.as_str()[..2], "22" | "54" | "0A");
     if is_of_value && error.retry == Retry::Never { Ok(error) } else { Err(error) }

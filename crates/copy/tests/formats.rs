@@ -20,6 +20,7 @@ fn copy_of(columns: &[(&str, Type)], options: &CopyOptions) -> CopyIn {
         origin: plan::CopyOrigin::Client,
         rejects: None,
         partitions: None,
+        hides_values: false,
     }
 }
 

@@ -98,6 +98,7 @@ model::formats! {
         5 => origin: CopyOrigin,
         6 => rejects: Option<RejectPolicy>,
         #[skippable(V3)] 7 => partitions: Option<Box<LoadedPartitions>>,
+        #[skippable(V3)] 8 => hides_values: bool,
     }
 
     struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }

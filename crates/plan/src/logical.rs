@@ -194,6 +194,8 @@ pub struct CopyIn {
     pub rejects: Option<RejectPolicy>,
     /// Set if each row's partition can be found as it is read. The insert finds it too, but no longer knows its line.
     pub partitions: Option<Box<LoadedPartitions>>,
+    /// Whether the files are read by another role's right, so that no error may quote them.
+    pub hides_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -82,6 +82,7 @@ impl Binder<'_> {
             origin,
             rejects,
             partitions,
+            hides_values: false,
         };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
         let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;

@@ -126,6 +126,9 @@ impl Binder<'_> {
             options: options.unwrap_or(CopyOptions::new(CopyFormat::Text)),
             rejects: self.reject_policy(table, external)?,
             partitions: None,
+            hides_values: self.environment.is_in_security_definer()
+                || !self.may_name(&table.name)
+                || self.require(table.id, Privileges::SELECT).is_err(),
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (plan, values) = self.project(Logical::CopyIn(load), named)?;

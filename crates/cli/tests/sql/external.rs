@@ -309,6 +309,39 @@ async fn a_bucket_is_read_and_written_like_the_load_folder() {
 }
 
 #[tokio::test]
+async fn a_bad_row_is_not_quoted_to_a_role_that_reads_it_by_anothers_right() {
+    let (_cluster, session, folder) = with_folder().await;
+    fs::write(folder.join("staff.csv"), "1,01/02/1970\n2,12/25/1980\n3,12/26/1980\n").unwrap();
+    fs::write(folder.join("short.csv"), "1980\n").unwrap();
+    session.run("CREATE USER ann; COPY (SELECT 1 AS id, 19800000000 AS born) TO 'wide.parquet' (FORMAT parquet)").await;
+    for (name, born, source, state) in [
+        ("plain", "date", "('staff.csv') FORMAT 'csv'", "22008"),
+        ("limited", "date", "('staff.csv') FORMAT 'csv' LOG ERRORS SEGMENT REJECT LIMIT 2", "22P04"),
+        ("short", "date", "('short.csv') FORMAT 'csv'", "22P04"),
+        ("wide", "int", "('wide.parquet') FORMAT 'parquet'", "22003"),
+    ] {
+        session
+            .run(&format!(
+                "RESET ROLE; CREATE EXTERNAL TABLE {name} (id int, born {born}) LOCATION {source};
+                CREATE VIEW {name}_masked AS SELECT id, born IS NULL AS is_unknown FROM {name};
+                CREATE FUNCTION {name}_count() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT count(born) FROM {name}';
+                GRANT SELECT ON {name}_masked TO ann; SET ROLE ann; SET DateStyle = DMY"
+            ))
+            .await;
+        let quotes_value = async |sql: &str| {
+            let error = session.try_rows(sql).await.expect_err(sql);
+            let error = error.as_db_error().expect("an error from the server");
+            assert_eq!(error.code().code(), state, "{sql}");
+            [Some(error.message()), error.detail(), error.where_()].iter().flatten().any(|text| text.contains("1980"))
+        };
+        assert!(!quotes_value(&format!("TABLE {name}_masked")).await, "{name}");
+        assert!(!quotes_value(&format!("SELECT {name}_count()")).await, "{name}");
+        session.run(&format!("RESET ROLE; GRANT SELECT ON {name} TO ann; SET ROLE ann")).await;
+        assert!(quotes_value(&format!("TABLE {name}_masked")).await, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_function_reads_an_external_table_that_logs_its_errors() {
     let (_cluster, session, folder) = with_folder().await;
     fs::write(folder.join("a.csv"), "1\ntwo\n3\n").unwrap();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use copy::{FileSplitter, LoadFolder, ParquetReader, Parser, Piece};
 use futures::TryStreamExt;
-use model::Result;
+use model::{Result, SqlError};
 use plan::logical::CopyIn;
 use plan::physical::Node;
 use plan::{CopyOptions, LoadFile};
@@ -48,7 +48,7 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
     let mut parser = Parser::new(copy, &local.context)?;
     let outputs = outputs(node, copy)?;
     let mut rejects = Rejects::new(local, node, copy)?;
-    Ok(stream::generate(|output| async move {
+    let rows = stream::generate(|output| async move {
         while let Some(batch) = input.try_next().await? {
             for row in 0..batch.rows() {
                 let parsed = match &mut rejects {
@@ -62,7 +62,8 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
             }
         }
         rejects.map_or(Ok(()), Rejects::finish)
-    }))
+    });
+    Ok(without_hidden_values(rows, copy))
 }
 
 pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
@@ -73,7 +74,7 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let mut rejects = Rejects::new(local, node, copy)?;
     let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
-    Ok(stream::generate(|output| async move {
+    let rows = stream::generate(|output| async move {
         for (file, turn) in files {
             let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
             let bytes = file.version.bytes / file.readers.len() as u64;
@@ -93,6 +94,23 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
             output.still_working().await;
         }
         rejects.map_or(Ok(()), Rejects::finish)
+    });
+    Ok(without_hidden_values(rows, copy))
+}
+
+/// A view may leave out the column that is at fault, and its reader can put one at fault by her `DateStyle`.
+fn without_hidden_values(rows: Rows, copy: &CopyIn) -> Rows {
+    if !copy.hides_values {
+        return rows;
+    }
+    let place = format!("external table {}", copy.table_name);
+    Box::pin(rows.map_err(move |error| {
+        match copy::fault_of_row(error) {
+            Ok(error) => SqlError::new(error.state, "a row is not valid, and is not shown since it may be hidden")
+                .hint("A role that reads the external table itself is told more.")
+                .context(&place),
+            Err(error) => error.context(&place),
+        }
     }))
 }
 
