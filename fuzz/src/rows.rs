@@ -45,6 +45,7 @@ pub fn copy_in(types: &[Type], format: CopyFormat) -> CopyIn {
     let column = |(id, &ty)| (Column { id: ColumnId(id), ty }, format!("c{id}"));
     CopyIn {
         partitions: None,
+        hides_values: false,
         table_name: "t".to_owned(),
         columns: (0..).zip(types).map(column).collect(),
         not_null: Vec::new(),
