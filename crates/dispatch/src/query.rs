@@ -11,6 +11,7 @@
 //! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
 //!
 //! A retry with the same plan leaves out the work that its [`Checkpoints`] have kept. All other stages start again.
+//! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones drew before any others.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -123,6 +124,22 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
+        let run = async {
+            match Box::pin(self.with_known_limits()).await? {
+                Some((statement, _memory)) => Box::pin(statement.run_as_written(delivery, client_data)).await,
+                None => self.run_as_written(delivery, client_data).await,
+            }
+        };
+        let outcome = run.await;
+        open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
+        outcome
+    }
+
+    pub(crate) async fn run_as_written(
+        &self,
+        delivery: &Delivery<'_>,
+        client_data: Option<ClientStream>,
+    ) -> Result<Finished> {
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome
@@ -136,7 +153,6 @@ impl Dispatch {
                 second => outcome = second,
             }
         }
-        open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
 
@@ -146,8 +162,7 @@ impl Dispatch {
     /// A COPY has no subqueries, so no client's data is needed twice.
     fn may_be_needless(&self, error: &SqlError) -> bool {
         // A user's function may raise any SQLSTATE.
-        let is_of_cluster = SQLSTATE_CLASSES_OF_CLUSTER.iter().any(|class| error.state.as_str().starts_with(class));
-        let may_be_of_row = error.state.is_caused_by_data() || !is_of_cluster && calls_routine(&self.query.root);
+        let may_be_of_row = error.state.is_caused_by_data() || !is_of_cluster(error) && calls_routine(&self.query.root);
         may_be_of_row && planner::may_fail_needlessly(&self.query.root, &self.context.rules)
     }
 
@@ -443,6 +458,10 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
         tables.insert(scan.table.id, &scan.table);
     }
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
+}
+
+pub(crate) fn is_of_cluster(error: &SqlError) -> bool {
+    SQLSTATE_CLASSES_OF_CLUSTER.iter().any(|class| error.state.as_str().starts_with(class))
 }
 
 fn calls_routine(root: &Logical) -> bool {

@@ -125,8 +125,7 @@ impl Dispatch {
             known = findings.feedback;
             surprises.extend(findings.surprises);
             if pays && !delivery.has_begun() {
-                let may_stop = self.dispatcher.sequences.try_stop(started.query);
-                return may_stop.then(|| running.revised(known, surprises, began.elapsed()));
+                return Some(running.revised(known, surprises, began.elapsed()));
             }
         }
     }

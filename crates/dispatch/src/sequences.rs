@@ -1,6 +1,11 @@
 //! Answers the sites of a running query when they use a sequence, on behalf of the query's session.
+//!
+//! A query that is run again draws no value twice over: each attempt is first given those of the attempts before it.
+//!
+//! Invariant: of the attempts that were given a value, only the last can show or store it. A query that draws is never
+//! resumed, keeps no checkpoint, and is not run again once it has had an effect or its client has seen a row.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use executor::UseSequence;
@@ -12,6 +17,9 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::read_view::ReadView;
+
+/// Other sessions' draws can cut a query's values into any number of runs. Those beyond so many are skipped by a retry.
+const MOST_KEPT_RUNS: usize = 4096;
 
 /// What `currval` and `lastval` give in one session.
 #[derive(Default)]
@@ -52,25 +60,58 @@ struct Served {
     draws: Mutex<Draws>,
 }
 
-/// A stopped attempt cannot give back what it drew. So an attempt either draws or is stopped for a better plan, never both.
+/// The values that a query has taken from each sequence.
 #[derive(Default)]
 struct Draws {
-    have_begun: bool,
-    last_stopped: Option<u32>,
+    /// The latest attempt that has asked for any.
+    attempt: u32,
+    sequences: HashMap<ObjectId, Taken>,
+}
+
+#[derive(Default)]
+struct Taken {
+    /// Those that the latest attempt has been given.
+    given: Vec<Run>,
+    /// Those that only earlier attempts have been given, which come next.
+    spare: VecDeque<Run>,
 }
 
 impl Draws {
-    fn try_begin(&mut self, attempt: u32) -> bool {
-        let is_allowed = Some(attempt) > self.last_stopped;
-        self.have_begun |= is_allowed;
-        is_allowed
+    /// Gives the attempt up to `count` spare values. Returns `None` if a later attempt has taken its place.
+    fn take_spare(&mut self, attempt: u32, sequence: ObjectId, mut count: u64) -> Option<Vec<Run>> {
+        if attempt > self.attempt {
+            self.attempt = attempt;
+            for Taken { given, spare } in self.sequences.values_mut() {
+                given.drain(..).rev().for_each(|run| spare.push_front(run));
+            }
+        }
+        let mut runs = Vec::new();
+        let spare = &mut self.sequences.entry(sequence).or_default().spare;
+        while attempt == self.attempt
+            && count > 0
+            && let Some(run) = spare.pop_front()
+        {
+            let first = Run { count: run.count.min(count), ..run };
+            if first.count < run.count {
+                spare.push_front(first.following(run.count - first.count));
+            }
+            count -= first.count;
+            runs.push(first);
+        }
+        self.note_given(sequence, &runs);
+        (attempt == self.attempt).then_some(runs)
     }
 
-    fn try_stop(&mut self, attempt: u32) -> bool {
-        if !self.have_begun {
-            self.last_stopped = Some(attempt);
+    fn note_given(&mut self, sequence: ObjectId, runs: &[Run]) {
+        let given = &mut self.sequences.entry(sequence).or_default().given;
+        for run in runs {
+            let has_room = given.len() < MOST_KEPT_RUNS;
+            match given.last_mut() {
+                Some(last) if last.following(run.count) == *run => last.count += run.count,
+                _ if has_room => given.push(*run),
+                _ => {}
+            }
         }
-        !self.have_begun
     }
 }
 
@@ -90,13 +131,12 @@ impl SequenceServer {
         network.handle(move |UseSequence { query, sequence, operation }| {
             let served = shared.0.lock().get(&query.number()).cloned();
             async move {
-                let has_ended = || SqlError::interrupted("the query has ended");
                 let served = served.ok_or_else(has_ended)?;
-                if matches!(operation, SequenceOperation::Next { .. }) && !served.draws.lock().try_begin(query.attempt)
-                {
-                    return Err(has_ended());
-                }
-                served.ended.run_until_cancelled(served.answer(sequence, operation)).await.ok_or_else(has_ended)?
+                // A site that is stopped takes its request with it, but what the leader has given must still be noted.
+                let answer = tokio::spawn(async move {
+                    served.ended.run_until_cancelled(served.answer(query.attempt, sequence, operation)).await
+                });
+                answer.await.ok().flatten().ok_or_else(has_ended)?
             }
         });
         server
@@ -108,12 +148,10 @@ impl SequenceServer {
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
     }
+}
 
-    /// Returns whether the query has drawn nothing, in which case this attempt never will.
-    pub fn try_stop(&self, attempt: QueryId) -> bool {
-        let served = self.0.lock().get(&attempt.number()).cloned();
-        served.is_none_or(|served| served.draws.lock().try_stop(attempt.attempt))
-    }
+fn has_ended() -> SqlError {
+    SqlError::interrupted("the query has ended")
 }
 
 fn not_yet_defined(what: &str) -> SqlError {
@@ -121,9 +159,9 @@ fn not_yet_defined(what: &str) -> SqlError {
 }
 
 impl Served {
-    async fn answer(&self, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
+    async fn answer(&self, attempt: u32, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
         let value = match operation {
-            SequenceOperation::Next { count, is_for_identity } => return self.next(id, count, is_for_identity).await,
+            SequenceOperation::Next { count, is_for_identity } => return self.next(attempt, id, count, is_for_identity).await,
             SequenceOperation::Set(position) => self.set(id, position).await?,
             SequenceOperation::Current => self.current(id)?,
             SequenceOperation::Latest => {
@@ -136,13 +174,21 @@ impl Served {
         Ok(vec![Run::of(value)])
     }
 
-    async fn next(&self, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
+    async fn next(&self, attempt: u32, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
         let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
         self.check_writable(sequence, "nextval()")?;
         let _turn = self.user.own.turn.lock().await;
-        let (runs, position) = self.count(sequence, CounterOperation::Advance(count)).await?;
-        self.remember(id, position.last_value);
-        self.user.drawn.lock().latest = Some(id);
+        let mut runs = self.draws.lock().take_spare(attempt, id, count).ok_or_else(has_ended)?;
+        let lacking = count - runs.iter().map(|run| run.count).sum::<u64>();
+        if lacking > 0 {
+            let (new, _) = self.count(sequence, CounterOperation::Advance(lacking)).await?;
+            self.draws.lock().note_given(id, &new);
+            runs.extend(new);
+        }
+        if let Some(last) = runs.last().and_then(|run| run.values().next_back()) {
+            self.remember(id, last);
+            self.user.drawn.lock().latest = Some(id);
+        }
         Ok(runs)
     }
 
@@ -264,14 +310,29 @@ impl OwnSequences {
 mod tests {
     use super::*;
 
+    const SEQUENCE: ObjectId = ObjectId(1);
+
+    fn spare(draws: &mut Draws, attempt: u32, count: u64) -> Option<Vec<i64>> {
+        Some(draws.take_spare(attempt, SEQUENCE, count)?.into_iter().flat_map(Run::values).collect())
+    }
+
     #[test]
-    fn an_attempt_draws_or_is_stopped_but_never_both() {
+    fn an_attempt_is_given_the_values_of_those_before_it_once_and_in_their_order() {
         let mut draws = Draws::default();
-        assert!(draws.try_stop(1));
-        assert!(!draws.try_begin(1));
-        assert!(draws.try_stop(2));
-        assert!(draws.try_begin(3));
-        assert!(!draws.try_stop(3));
-        assert!(draws.try_begin(3));
+        draws.note_given(SEQUENCE, &[Run { first: 1, step: 2, count: 2 }, Run { first: 5, step: 2, count: 1 }]);
+        draws.note_given(SEQUENCE, &[Run { first: 11, step: 2, count: 2 }]);
+        assert_eq!(spare(&mut draws, 0, 9), Some(vec![]));
+        assert_eq!(spare(&mut draws, 1, 2), Some(vec![1, 3]));
+        assert_eq!(spare(&mut draws, 0, 1), None);
+        assert_eq!(spare(&mut draws, 3, 4), Some(vec![1, 3, 5, 11]));
+        assert_eq!(spare(&mut draws, 3, 4), Some(vec![13]));
+        assert_eq!(spare(&mut draws, 3, 4), Some(vec![]));
+    }
+
+    #[test]
+    fn values_that_others_have_cut_into_many_runs_take_bounded_memory() {
+        let mut draws = Draws::default();
+        (0..10_000).for_each(|batch| draws.note_given(SEQUENCE, &[Run { first: 2 * batch, step: 1, count: 1 }]));
+        assert_eq!(spare(&mut draws, 1, 10_000).unwrap().len(), MOST_KEPT_RUNS);
     }
 }

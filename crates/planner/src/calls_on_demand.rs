@@ -12,21 +12,54 @@
 use std::collections::HashMap;
 
 use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
-use model::{Type, Value};
+use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
+use crate::computed_limits::Counts;
 use crate::decorrelate::is_repeatable;
 use crate::rewrite::{contains, writes};
-use crate::scalar::{columns_of, ids, rename, size, substitute};
+use crate::scalar::{ColumnSet, columns_of, ids, size, substitute};
 use crate::subquery_joins::is_subquery;
 
 /// Nested projections could otherwise double a condition at each level.
-const LARGEST_CONDITION: usize = 1000;
+pub const LARGEST_CONDITION: usize = 1000;
 
 pub fn limit_to_demand(root: &mut Logical, columns: &mut Columns) {
     if root.runs_even_if_unused() {
+        if contains(root, &|node| matches!(node, Logical::Limit { limit: Some(_), .. })) {
+            root.visit_mut(&mut compute_as_read);
+        }
         Pass { columns, scans: HashMap::new() }.visit(root, None);
+    }
+}
+
+/// Puts a WITH query that makes calls in the place of its only scan, if a limit could end it there. It keeps its fence.
+fn compute_as_read(node: &mut Logical) {
+    let Logical::With { cte, definition, body } = node else { return };
+    let mut scans = 0;
+    body.visit(&mut |it| scans += usize::from(matches!(it, Logical::CteScan { cte: scanned, .. } if scanned == cte)));
+    if scans != 1 || !definition.runs_even_if_unused() || writes(definition) {
+        return;
+    }
+    if let Some(scan) = first_source(body)
+        && let Logical::CteScan { cte: scanned, columns } = scan
+        && scanned == cte
+    {
+        let exprs = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into())).collect();
+        *scan = definition.take().project(exprs);
+        *node = body.take();
+    }
+}
+
+/// The leaf whose rows a plan reads first, unless they are joined.
+fn first_source(node: &mut Logical) -> Option<&mut Logical> {
+    match node {
+        Logical::CteScan { .. } => Some(node),
+        Logical::With { body, .. } => first_source(body),
+        Logical::Join { kind, left, .. } => is_subquery(kind).then(|| first_source(left))?,
+        Logical::Recursive { .. } => None,
+        _ => first_source(node.inputs_mut().into_iter().next()?),
     }
 }
 
@@ -46,61 +79,33 @@ pub fn stream_to_limits(root: &mut Logical) {
     });
 }
 
-/// Whether nothing but filters and projections, of which the lowest draws, lie above a sort by these keys.
+/// Whether nothing but limits, filters and projections, of which the lowest draws, lie above a sort by these keys.
 fn draws_in_order(node: &Logical, order: &[SortKey]) -> bool {
-    let (Logical::Filter { input, .. } | Logical::Project { input, .. }) = node else { return false };
+    let (Logical::Filter { input, .. } | Logical::Project { input, .. } | Logical::Limit { input, .. }) = node else {
+        return false;
+    };
     match &**input {
-        Logical::Sort { keys, .. } => keys == order && node.exprs().into_iter().any(Expr::moves_sequence),
+        Logical::Sort { keys, .. } => keys == order && node.exprs().into_iter().any(Expr::runs_even_if_unused),
         _ => draws_in_order(input, order),
     }
 }
 
-/// A LIMIT or OFFSET that a subquery gives.
-#[derive(Clone, PartialEq)]
-struct Counts {
-    /// One row, with the values of the subqueries.
-    source: Logical,
-    offset: Expr,
-    limit: Expr,
-}
-
 impl Counts {
-    /// Recognises the filter that the binder makes of such a limit. Returns the rows that it numbers too.
-    ///
-    /// The subqueries will run twice, so they must give the same counts each time, and anywhere in the plan.
-    fn of<'p>(predicate: &Expr, mut input: &'p mut Logical) -> Option<(Counts, &'p mut Logical)> {
-        let Expr::Case { branches, .. } = predicate else { return None };
-        let (Expr::Coalesce(tests), _) = branches.first()? else { return None };
-        let Expr::Compare(CompareOp::LtEq, place, limit) = tests.first()? else { return None };
-        let (Expr::Call { args: terms, .. }, Expr::Call { name, args, .. }) = (&**place, &**limit) else { return None };
-        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) || predicate.is_volatile() {
-            return None;
-        }
-        let mut subqueries = Vec::new();
-        while let Logical::Join { kind, left, right, .. } = input {
-            subqueries.push((kind.clone(), Logical::clone(right)));
-            input = left;
-        }
-        let source = subqueries.into_iter().rfold(Logical::unit(), |row, (kind, it)| row.join(kind, it, Expr::TRUE));
-        let counts = Counts { source, offset: terms.get(1)?.clone(), limit: Expr::clone(limit) };
-        let Logical::UnionAll { inputs, .. } = input else { return None };
-        let (Logical::Window { input: rows, window }, _) = inputs.first_mut()? else { return None };
-        let is_fixed = is_repeatable(&counts.source)
-            && counts.source.free_columns().is_empty()
-            && !contains(&counts.source, &|it| matches!(it, Logical::CteScan { .. }))
-            && columns_of([&counts.offset, &counts.limit]).is_subset(&ids(&counts.source.outputs()));
-        (is_fixed && window.order_by.is_empty()).then_some((counts, &mut **rows))
+    /// Whether they can be computed a second time, beneath the calls.
+    fn are_fixed(&self) -> bool {
+        is_repeatable(&self.source) && !contains(&self.source, &|it| matches!(it, Logical::CteScan { .. }))
+    }
+
+    fn use_outer_row(&self) -> bool {
+        !self.source.free_columns().is_empty()
+            || !columns_of([&self.offset, &self.limit]).is_subset(&ids(&self.source.outputs()))
     }
 
     /// Keeps the rows that are read, given how many that count come before each.
-    fn keep_read(&self, rows: Logical, earlier: Column, columns: &mut Columns) -> Logical {
-        let (source, renamed) = self.source.duplicate(columns);
-        let Counts { mut offset, mut limit, .. } = self.clone();
-        [&mut offset, &mut limit].into_iter().for_each(|count| rename(count, &renamed));
-        // A CASE or COALESCE guards a subquery only if it is right above that subquery's join.
-        let counts = [offset, limit].map(|count| (columns.add("count", Type::Int8), count));
-        let [offset, limit] = counts.each_ref().map(|(column, _)| Expr::from(*column));
-        let source = source.project(counts.into());
+    fn keep_read(self, rows: Logical, earlier: Column, columns: &mut Columns) -> Logical {
+        let (source, counts) = self.row(columns);
+        let (source, renamed) = source.duplicate(columns);
+        let [offset, limit] = counts.map(|count| Expr::from(renamed[&count.id]));
         let place = Expr::Call { name: "-".into(), args: vec![earlier.into(), offset], ty: Type::Int8 };
         let is_read = Expr::And(vec![is_less(Expr::bigint(0), limit.clone()), is_less(place, limit)]);
         rows.join(JoinKind::Single, source, Expr::TRUE).filter(Expr::Coalesce(vec![is_read, Expr::TRUE]))
@@ -121,11 +126,13 @@ struct Demand {
     sinking: Vec<Expr>,
     /// Those above a fence. The calls are made for the rows that fail them too.
     fenced: Vec<Expr>,
+    /// The columns of an outer query, which the conditions may use anywhere beneath the limit.
+    outer: ColumnSet,
 }
 
 impl Demand {
-    fn first(rows: u64) -> Demand {
-        Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new() }
+    fn first(rows: u64, plan: &Logical) -> Demand {
+        Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new(), outer: ids(&plan.free_columns()) }
     }
 
     fn conditions(&self) -> impl Iterator<Item = &Expr> {
@@ -137,7 +144,7 @@ impl Demand {
     }
 
     fn is_about(&self, columns: &[Column]) -> bool {
-        columns_of(self.conditions()).is_subset(&ids(columns))
+        columns_of(self.conditions()).is_subset(&(&ids(columns) | &self.outer))
     }
 
     fn beneath_fence(self) -> Demand {
@@ -172,6 +179,10 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     fn visit(&mut self, node: &mut Logical, demand: Option<Demand>) {
+        if let Some(counts) = Counts::of(node).filter(Counts::are_fixed) {
+            let rows = Counts::rows_of(node);
+            return self.visit(rows, Some(Demand { counts: Some(counts), ..Demand::first(u64::MAX, rows) }));
+        }
         match node {
             Logical::Limit { input, offset, limit } => {
                 let is_fence = *offset == 0 && limit.is_none();
@@ -184,7 +195,7 @@ impl Pass<'_> {
                 }
                 let passes = |demand: &&Demand| *offset == 0 && demand.unconditional_rows().is_some();
                 let counts = demand.as_ref().filter(passes).and_then(|demand| demand.counts.clone());
-                let own = wanted.map(|rows| Demand { counts, ..Demand::first(rows.saturating_add(*offset)) });
+                let own = wanted.map(|rows| Demand { counts, ..Demand::first(rows.saturating_add(*offset), input) });
                 self.visit(input, if is_fence { demand.map(Demand::beneath_fence) } else { own });
             }
             Logical::Project { input, exprs } => {
@@ -197,9 +208,6 @@ impl Pass<'_> {
                 }
             }
             Logical::Filter { input, predicate } => {
-                if let Some((counts, rows)) = Counts::of(predicate, input) {
-                    return self.visit(rows, Some(Demand { counts: Some(counts), ..Demand::first(u64::MAX) }));
-                }
                 self.visit(input, demand.and_then(|demand| demand.beneath_filter(predicate)));
             }
             Logical::With { cte, definition, body } => {
@@ -210,13 +218,24 @@ impl Pass<'_> {
             Logical::CteScan { cte, columns } => {
                 let (own, shared): (Vec<_>, Vec<_>) =
                     columns.iter().map(|(own, id)| (*own, (*own, Column { id: *id, ty: own.ty }.into()))).unzip();
-                let demand = demand.filter(|demand| demand.is_about(&own)).map(Demand::beneath_fence);
+                // The definition may lie outside the subquery.
+                let demand = demand.map(|demand| Demand { outer: ColumnSet::new(), ..demand.beneath_fence() });
+                let demand = demand.filter(|it| it.is_about(&own) && !it.counts.iter().any(Counts::use_outer_row));
                 self.scans.entry(*cte).or_default().push(demand.and_then(|it| it.beneath_projection(&shared)));
             }
             Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
                 let only_exists = matches!(kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE);
                 self.visit(left, demand);
-                self.visit(right, only_exists.then(|| Demand::first(1)));
+                let demand = only_exists.then(|| Demand::first(1, right));
+                self.visit(right, demand);
+            }
+            // PostgreSQL numbers the rows as they come.
+            Logical::Window { input, window }
+                if window.partition_by.is_empty()
+                    && window.order_by.is_empty()
+                    && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber) =>
+            {
+                self.visit(input, demand.map(Demand::beneath_fence));
             }
             Logical::UnionAll { inputs, .. } => {
                 let demand = demand.filter(|demand| demand.unconditional_rows().is_some());

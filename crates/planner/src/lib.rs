@@ -3,8 +3,8 @@
 //! A plan goes through these steps, in the order in which to read them:
 //!
 //! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
-//!    [`calls_on_demand`] spares the calls of rows that are never read, [`written_order`] gives the order of a subquery
-//!    to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
+//!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
+//!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -16,7 +16,8 @@
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
 //! queries that can show parts of step 2's result to be empty. For one whose estimates prove wrong, [`feedback`] corrects
-//! them for another pass through steps 3 to 5.
+//! them for another pass through steps 3 to 5. Before step 1, [`computed_limits`] makes the queries for counts that
+//! decide how many calls are made.
 //!
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
@@ -25,6 +26,8 @@ mod calls_on_demand;
 mod capped_broadcast;
 mod census;
 mod checkpoints;
+mod computed_limits;
+mod conditions_before_calls;
 mod constant_errors;
 mod cost;
 mod dataflow;
@@ -62,6 +65,7 @@ use plan::logical::{Logical, Query};
 use census::{Census, Licence};
 
 pub use actuals::NodeActuals;
+pub use computed_limits::ComputedLimit;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
@@ -105,6 +109,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
     recursion_limits::end_recursions(&mut root, &mut columns);
+    conditions_before_calls::sink(&mut root, &mut columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);

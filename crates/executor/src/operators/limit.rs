@@ -3,23 +3,27 @@
 //! When the limit is met every worker's input ends at once, even one that is waiting for a motion. The inputs are
 //! then dropped, which tells their senders to stop.
 //!
-//! If a filter beneath it tests what is drawn from a sequence, nothing can tell beforehand how many rows must draw. So the
-//! node that draws is given no more rows at a time than the limit still lacks, until that has cost too many round trips.
+//! If a filter beneath it tests the results of calls that have effects, nothing can tell beforehand how many rows must make
+//! them. So the node that calls is given no more rows at a time than the limit still lacks. Once that has cost many round
+//! trips for a sequence, the filters are tried on a [forecast](expr::Sequences::forecast) of its values, which tells
+//! how many rows can draw at once.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use expr::Context;
 use futures::stream::{AbortHandle, abortable};
 use futures::{StreamExt, TryStreamExt};
-use model::Result;
+use model::{Batch, Result};
 use plan::physical::{Node, NodeId, Operator};
 
+use crate::operators::rowwise;
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 
-/// Each cut costs a round trip to the coordinator. After so many on a site, whole batches draw, and the sequence is left
-/// with a gap.
+/// Each cut costs a round trip to the coordinator. After so many on a site, the cuts go by forecasts. After as many again,
+/// the forecasts must be wrong, and whole batches draw.
 const MOST_CUTS: u64 = 4096;
 
 struct Count {
@@ -33,51 +37,103 @@ struct Count {
 pub struct Progress {
     seen: Arc<AtomicU64>,
     end: u64,
-    cuts: Arc<AtomicU64>,
 }
 
 impl Progress {
     pub fn new(offset: u64, limit: Option<u64>) -> Progress {
-        let end = limit.map_or(u64::MAX, |limit| offset.saturating_add(limit));
-        Progress { seen: Arc::default(), end, cuts: Arc::default() }
+        Progress { seen: Arc::default(), end: limit.map_or(u64::MAX, |limit| offset.saturating_add(limit)) }
+    }
+}
+
+/// Cuts the batches of a node beneath a limit, so that the limit needs all the rows of each.
+pub struct Pacer {
+    progress: Progress,
+    /// The filters and projections from that node up to the limit.
+    nodes: Vec<Node>,
+    context: Context,
+    cuts: AtomicU64,
+}
+
+impl Pacer {
+    /// Returns the node to pace too: the lowest whose calls decide which rows come as far as the limit.
+    pub fn of(limit: &Node, progress: &Progress, context: &Context) -> Option<(NodeId, Pacer)> {
+        let mut tested = HashSet::new();
+        let mut passed = Vec::new();
+        let mut depth = 0;
+        let mut node = &limit.inputs[0];
+        loop {
+            let deciding: Vec<_> = match &node.operator {
+                Operator::Filter(predicate) => vec![predicate],
+                Operator::Project(exprs) => {
+                    exprs.iter().filter(|it| tested.contains(&it.0.id)).map(|it| &it.1).collect()
+                }
+                _ => break,
+            };
+            passed.push(node);
+            if deciding.iter().any(|expr| expr.runs_even_if_unused()) {
+                depth = passed.len();
+            }
+            tested.extend(deciding.iter().flat_map(|expr| expr.columns()));
+            node = &node.inputs[0];
+        }
+        let nodes: Vec<_> = passed[..depth].iter().rev().map(|node| Node::clone(node)).collect();
+        let paced = nodes.first()?.id;
+        Some((paced, Pacer { progress: progress.clone(), nodes, context: context.clone(), cuts: AtomicU64::new(0) }))
     }
 
-    /// Cuts batches so that the limit could take all the rows of each.
-    pub fn pace(&self, mut rows: Rows) -> Rows {
-        let Progress { seen, end, cuts } = self.clone();
+    pub fn pace(self: Arc<Self>, mut rows: Rows) -> Rows {
         stream::generate(|output| async move {
-            while let Some(batch) = rows.try_next().await? {
-                let mut start = 0;
-                while start < batch.rows() {
-                    let lacking = end.saturating_sub(seen.load(Relaxed)).max(1);
-                    let rest = batch.rows() - start;
-                    let is_cut = lacking < rest as u64 && cuts.fetch_add(1, Relaxed) < MOST_CUTS;
-                    let length = if is_cut { lacking as usize } else { rest };
-                    output.emit(batch.slice(start, length)).await;
-                    start += length;
+            while let Some(mut rest) = rows.try_next().await? {
+                while rest.rows() > 0 {
+                    let length = self.rows_needed(&rest).await;
+                    output.emit(rest.slice(0, length)).await;
+                    rest = rest.slice(length, rest.rows() - length);
                 }
             }
             Ok(())
         })
     }
-}
 
-/// The node beneath a limit that is to be paced: the lowest whose draws from a sequence decide which rows come that far.
-pub fn node_to_pace(limit: &Node) -> Option<NodeId> {
-    let mut tested = HashSet::new();
-    let mut found = None;
-    let mut node = &limit.inputs[0];
-    loop {
-        let deciding: Vec<_> = match &node.operator {
-            Operator::Filter(predicate) => vec![predicate],
-            Operator::Project(exprs) => exprs.iter().filter(|it| tested.contains(&it.0.id)).map(|it| &it.1).collect(),
-            _ => return found,
-        };
-        if deciding.iter().any(|expr| expr.moves_sequence()) {
-            found = Some(node.id);
+    /// How many of the first rows are sure to be needed, or are forecast to be.
+    async fn rows_needed(&self, batch: &Batch) -> usize {
+        let lacking = self.progress.end.saturating_sub(self.progress.seen.load(Relaxed)).max(1);
+        let mut least = lacking.min(batch.rows() as u64) as usize;
+        let mut most = batch.rows();
+        let cuts = self.cuts.load(Relaxed);
+        if cuts >= MOST_CUTS && least < most && !self.has_effect() {
+            let is_too_few = async |rows| self.forecast(batch.slice(0, rows)).await.is_ok_and(|kept| kept < lacking);
+            if cuts >= 2 * MOST_CUTS || is_too_few(most).await {
+                return most;
+            }
+            while least < most {
+                let middle = least.midpoint(most);
+                if is_too_few(middle).await { least = middle + 1 } else { most = middle }
+            }
         }
-        tested.extend(deciding.iter().flat_map(|expr| expr.columns()));
-        node = &node.inputs[0];
+        self.cuts.fetch_add(u64::from(least < batch.rows()), Relaxed);
+        least
+    }
+
+    fn has_effect(&self) -> bool {
+        self.nodes.iter().any(|node| match &node.operator {
+            Operator::Filter(predicate) => predicate.has_effect(),
+            Operator::Project(exprs) => exprs.iter().any(|(_, expr)| expr.has_effect()),
+            _ => false,
+        })
+    }
+
+    /// How many of these rows would come as far as the limit.
+    async fn forecast(&self, batch: Batch) -> Result<u64> {
+        let context = Context { sequences: self.context.sequences.as_ref().map(|it| it.forecast()), ..self.context.clone() };
+        let mut rows = vec![futures::stream::iter([Ok(batch)]).boxed()];
+        for node in &self.nodes {
+            rows = match &node.operator {
+                Operator::Filter(predicate) => rowwise::filter(node, predicate, &context, rows)?,
+                Operator::Project(exprs) => rowwise::project(node, exprs, &HashSet::new(), &context, rows)?,
+                _ => unreachable!("only filters and projections are paced"),
+            };
+        }
+        rows.remove(0).try_fold(0, async |count, batch| Ok(count + batch.rows() as u64)).await
     }
 }
 
@@ -87,7 +143,7 @@ pub fn limit(node: &Node, offset: u64, limit: Option<u64>, progress: Progress, i
         return Ok(vec![stream::nothing()]);
     }
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-    let Progress { seen, end, .. } = progress;
+    let Progress { seen, end } = progress;
     let (input, handles): (Vec<_>, Vec<_>) = input.into_iter().map(abortable).unzip();
     let count = Arc::new(Count { seen, inputs: if may_stop { handles } else { Vec::new() } });
     let worker = |rows: futures::stream::Abortable<Rows>| {

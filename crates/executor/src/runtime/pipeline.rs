@@ -47,8 +47,8 @@ impl Run {
     }
 
     fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {
-        let Some(progress) = self.paces.lock().remove(&node.id) else { return input };
-        input.into_iter().map(|rows| progress.pace(rows)).collect()
+        let Some(pacer) = self.paces.lock().remove(&node.id).map(Arc::new) else { return input };
+        input.into_iter().map(|rows| pacer.clone().pace(rows)).collect()
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
@@ -94,7 +94,7 @@ impl Run {
             }
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
-                self.paces.lock().extend(limit::node_to_pace(node).map(|paced| (paced, progress.clone())));
+                self.paces.lock().extend(limit::Pacer::of(node, &progress, context));
                 limit::limit(node, *offset, *limit, progress, input(0)?)
             }
             Operator::Join(_) => {

@@ -60,7 +60,7 @@ pub struct Run {
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
     /// A limit leaves its progress here for the node that it paces, which is opened next.
-    pub paces: Mutex<HashMap<NodeId, limit::Progress>>,
+    pub paces: Mutex<HashMap<NodeId, limit::Pacer>>,
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,

@@ -92,6 +92,12 @@ impl Run {
         Run { first: value, step: 0, count: 1 }
     }
 
+    /// The next `count` values, if nothing ends the run.
+    #[must_use]
+    pub fn following(self, count: u64) -> Run {
+        Run { first: self.first.wrapping_add(self.step.wrapping_mul(self.count as i64)), step: self.step, count }
+    }
+
     /// The distance from the first value may not fit in 64 bits, but each value does.
     pub fn values(self) -> impl DoubleEndedIterator<Item = i64> {
         (0..self.count).map(move |steps| self.first.wrapping_add(self.step.wrapping_mul(steps as i64)))

@@ -22,7 +22,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use super::gate::rows_that_ask;
 use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
-use super::turns::{call_in_right_side, order_of_calls};
+use super::turns::order_of_calls;
 use super::volatile::{is_drawn_anew, is_drawn_for_each_row};
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
@@ -142,8 +142,9 @@ impl Decorrelator<'_> {
             true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
             false => reaching.extend(spellings.clone()).aggregate(keys.clone(), Vec::new()),
         };
-        if !self.turns.among(&outer.columns).is_empty() {
-            right.visit_mut(&mut |node| call_in_right_side(node, outer));
+        let turns = self.turns.among(&outer.columns);
+        if !turns.is_empty() {
+            self.call_in_right_sides(&mut right, &turns)?;
         }
         // Gates and inner subqueries read the domain many times. Copies of copies would multiply at each level.
         let has_inner_subqueries = contains(&right, &joins_subquery);

@@ -10,11 +10,13 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use itertools::Itertools;
+use model::Result;
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
 use super::postpone::expose_order;
-use super::volatile::{add_row_number, is_drawn_for_each_row};
+use super::reuse::Kept;
+use super::volatile::{add_row_number, is_drawn_anew, is_drawn_for_each_row};
 use super::{Decorrelator, Outer, uses_any};
 use crate::rewrite::{compute_arguments_first, contains};
 use crate::scalar::{is_swayed_by_order, only_if};
@@ -166,33 +168,35 @@ fn call_beneath_window(input: &mut Logical, window: &mut Window, columns: &mut C
     }
 }
 
-/// Makes a LATERAL item of the right side of a left join whose condition shows the order of its calls.
-///
-/// No filter can sink beneath such an item later. So the one that ties the join to the outer row must be right above it.
-pub(super) fn call_in_right_side(node: &mut Logical, outer: &Outer) {
-    if let Logical::Filter { input, predicate } = node
-        && let Logical::Join { kind: JoinKind::Left, left, right, condition } = &mut **input
-        && outer.is_used_by(predicate)
-        && !uses_any(predicate, &right.outputs())
-        && !predicate.is_volatile()
-        && is_swayed_by_order(condition)
-        && uses_any(condition, &left.outputs())
-        // Its own calls would be made again for each left row.
-        && !right.is_volatile()
-    {
-        let conjuncts = std::mem::replace(condition, Expr::TRUE).into_conjuncts();
-        let (late, early): (Vec<_>, _) = conjuncts.into_iter().partition(is_swayed_by_order);
-        **right = right.take().filter(Expr::all([early, late].concat()));
-        **left = left.take().filter(predicate.clone());
-        *node = input.take();
-    }
-}
-
 fn ascending(expr: Expr) -> SortKey {
     SortKey { expr, descending: false, nulls_first: false }
 }
 
 impl Decorrelator<'_> {
+    /// Makes a LATERAL item of the right side of each left join whose condition shows the order of its calls.
+    ///
+    /// No filter can sink beneath such an item later, so [`crate::conditions_before_calls`] has put them there.
+    pub(super) fn call_in_right_sides(&mut self, node: &mut Logical, turns: &[Column]) -> Result<()> {
+        node.inputs_mut().into_iter().try_for_each(|input| self.call_in_right_sides(input, turns))?;
+        let Logical::Join { kind: JoinKind::Left, left, right, condition } = node else { return Ok(()) };
+        if !is_swayed_by_order(condition) || !uses_any(condition, &left.outputs()) {
+            return Ok(());
+        }
+        let mut kept = Kept::NOTHING;
+        // Its own calls must not be made again for each left row.
+        if right.is_volatile() && correlated_columns(left, right).is_empty() {
+            if is_drawn_anew(right) {
+                correlate(right, turns, self.columns);
+            }
+            kept = self.store(right)?;
+        }
+        let conjuncts = std::mem::replace(condition, Expr::TRUE).into_conjuncts();
+        let (late, early): (Vec<_>, _) = conjuncts.into_iter().partition(is_swayed_by_order);
+        **right = right.take().filter(Expr::all([early, late].concat()));
+        *node = kept.around(node.take());
+        Ok(())
+    }
+
     /// Gives the turns in a domain to a subquery that is joined to the rows which carry it, if that draws for each row.
     pub(super) fn hand_turns_to(&mut self, subquery: &mut Logical, rows: &Logical, carried: &[Column]) {
         if needs_turns(subquery) && !correlated_columns(rows, subquery).is_empty() {

@@ -245,8 +245,12 @@ impl Binder<'_> {
         let (mut rows, skipped) = self.deliver_at_once(plan, targets, ordering, keeps_skipped)?;
         let carried = rows.outputs.split_off(rows.outputs.len() - read.len());
         rows.outputs.truncate(outputs);
-        let mut carrier =
-            |part: &Expr| Some(carried[read.iter().position(|it| part.as_column() == Some(*it))?].1.clone());
+        // A column that has come through keeps its id, so that the guard of a subquery can test it.
+        let kept = rows.plan.outputs();
+        let mut carrier = |part: &Expr| {
+            let column = part.as_column().filter(|column| !kept.contains(column))?;
+            Some(carried[read.iter().position(|it| *it == column)?].1.clone())
+        };
         for (_, operand) in self.deferred.iter_mut().filter(|(id, _)| late.contains(id)) {
             operand.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier));
         }

@@ -1,0 +1,150 @@
+//! Finds the LIMIT and OFFSET that subqueries give to rows that make calls, so that those can be computed beforehand.
+//!
+//! The binder numbers the rows of such a limit, which reads them all. Once the counts are known, a plain limit is put
+//! beneath the numbering, and [`crate::calls_on_demand`] spares the calls as it does for any other.
+//!
+//! Invariant: a count is computed beforehand only if that has no effect, and if nothing else can see another version of
+//! the rows that it reads.
+
+use expr::{Column, CompareOp, Expr};
+use model::{Type, Value};
+use plan::logical::{CteId, Logical, Query};
+
+use crate::decorrelate::is_repeatable;
+use crate::rewrite::{contains, writes};
+use crate::subquery_joins::is_subquery;
+
+/// The counts of a limit that the binder did not know.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Counts {
+    /// One row, with the values of the subqueries.
+    pub source: Logical,
+    pub offset: Expr,
+    pub limit: Expr,
+}
+
+impl Counts {
+    /// Recognises the filter that the binder makes of such a limit, if it takes its rows as they come.
+    pub fn of(node: &Logical) -> Option<Counts> {
+        let Logical::Filter { input, predicate: predicate @ Expr::Case { branches, .. } } = node else { return None };
+        let (Expr::Coalesce(tests), _) = branches.first()? else { return None };
+        let Expr::Compare(CompareOp::LtEq, place, limit) = tests.first()? else { return None };
+        let (Expr::Call { args: terms, .. }, Expr::Call { name, args, .. }) = (&**place, &**limit) else { return None };
+        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) || predicate.is_volatile() {
+            return None;
+        }
+        let mut subqueries = Vec::new();
+        let mut input = &**input;
+        while let Logical::Join { kind, left, right, .. } = input {
+            subqueries.push((is_subquery(kind).then(|| kind.clone())?, Logical::clone(right)));
+            input = left;
+        }
+        let Logical::UnionAll { inputs, .. } = input else { return None };
+        let (Logical::Window { window, .. }, _) = inputs.first()? else { return None };
+        let source = subqueries.into_iter().rfold(Logical::unit(), |row, (kind, it)| row.join(kind, it, Expr::TRUE));
+        let counts = Counts { source, offset: terms.get(1)?.clone(), limit: Expr::clone(limit) };
+        let is_unknown = !counts.offset.columns().is_empty() || !counts.limit.columns().is_empty();
+        (is_unknown && window.order_by.is_empty()).then_some(counts)
+    }
+
+    /// The rows that such a filter numbers.
+    pub fn rows_of(filter: &mut Logical) -> &mut Logical {
+        let is_numbering = matches!(filter, Logical::Window { .. });
+        let input = filter.inputs_mut().remove(0);
+        if is_numbering { input } else { Counts::rows_of(input) }
+    }
+
+    /// One row with the offset and the limit. A CASE or COALESCE guards a subquery only right above that one's join.
+    pub fn row(self, columns: &mut plan::Columns) -> (Logical, [Column; 2]) {
+        let counts = [self.offset, self.limit].map(|count| (columns.add("count", Type::Int8), count));
+        let columns = counts.each_ref().map(|(column, _)| *column);
+        (self.source.project(counts.into()), columns)
+    }
+}
+
+/// A limit whose counts a query of their own can give.
+pub struct ComputedLimit {
+    counts: Counts,
+    /// Returns one row, with the offset and the limit.
+    pub query: Query,
+}
+
+impl ComputedLimit {
+    /// Those of a statement that have calls beneath them.
+    pub fn within(statement: &Query) -> Vec<ComputedLimit> {
+        let mut found = Vec::new();
+        if statement.root.runs_even_if_unused() {
+            search(&statement.root, &mut Vec::new(), statement, &mut found);
+        }
+        found
+    }
+
+    /// Puts the row that its query returned in the place of its counts.
+    pub fn settle(&self, statement: &mut Query, row: &[Value]) {
+        let [offset, limit] = [&row[0], &row[1]].map(|count| count.as_int().map(|count| count as u64));
+        let read = limit.map(|limit| if limit == 0 { 0 } else { limit.saturating_add(offset.unwrap_or(0)) });
+        let made = crate::scalar::ids(&self.counts.source.outputs());
+        let is_its_own = |count: &Expr| !count.columns().is_disjoint(&made);
+        statement.root.visit_mut(&mut |node| {
+            if read.is_some() && Counts::of(node).is_some_and(|it| is_its_own(&it.offset) || is_its_own(&it.limit)) {
+                let rows = Counts::rows_of(node);
+                *rows = Logical::Limit { input: Box::new(rows.take()), offset: 0, limit: read };
+            }
+            for expr in node.exprs_mut() {
+                expr.replace(&mut |part| {
+                    let Expr::Call { name, ty, .. } = part else { return None };
+                    let count = &row[["(offset)", "(limit)"].iter().position(|it| *it == &**name)?];
+                    let args = vec![Expr::Literal(count.clone(), Type::Int8)];
+                    is_its_own(part).then(|| Expr::Call { name: name.clone(), args, ty: *ty })
+                });
+            }
+        });
+    }
+}
+
+/// `ctes` are those around the node, outermost first.
+fn search<'p>(node: &'p Logical, ctes: &mut Vec<(CteId, &'p Logical)>, statement: &Query, found: &mut Vec<ComputedLimit>) {
+    if let Logical::With { cte, definition, body } = node {
+        search(definition, ctes, statement, found);
+        ctes.push((*cte, definition));
+        search(body, ctes, statement, found);
+        ctes.pop();
+        return;
+    }
+    if let Some(counts) = Counts::of(node)
+        && with_definitions(node.clone(), ctes).0.runs_even_if_unused()
+        && !writes(node)
+    {
+        let mut columns = statement.columns.clone();
+        let (row, outputs) = counts.clone().row(&mut columns);
+        let (root, definitions) = with_definitions(row, ctes);
+        // It may be in a branch that no row takes, so it must be sure to end.
+        let is_unfit = |it: &Logical| matches!(it, Logical::Recursive { .. } | Logical::CopyIn(_));
+        if root.free_columns().is_empty()
+            && !root.runs_even_if_unused()
+            && !contains(&root, &is_unfit)
+            && !contains(&root, &|it| matches!(it, Logical::CteScan { cte, .. } if !defines(&root, *cte)))
+            && definitions.into_iter().all(is_repeatable)
+        {
+            let outputs = outputs.map(|column| ("count".to_owned(), column)).into();
+            found.push(ComputedLimit { counts, query: Query { root, outputs, columns } });
+        }
+    }
+    node.inputs().into_iter().for_each(|input| search(input, ctes, statement, found));
+}
+
+fn defines(plan: &Logical, id: CteId) -> bool {
+    contains(plan, &|it| matches!(it, Logical::With { cte, .. } if *cte == id))
+}
+
+/// Puts the WITH queries that a plan reads around it, and returns them too.
+fn with_definitions<'p>(mut plan: Logical, ctes: &[(CteId, &'p Logical)]) -> (Logical, Vec<&'p Logical>) {
+    let mut read = Vec::new();
+    for &(id, definition) in ctes.iter().rev() {
+        if contains(&plan, &|it| matches!(it, Logical::CteScan { cte, .. } if *cte == id)) {
+            plan = plan.after(id, definition.clone());
+            read.push(definition);
+        }
+    }
+    (plan, read)
+}
