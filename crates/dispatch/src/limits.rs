@@ -20,7 +20,8 @@ impl Dispatch {
         let (mut statement, memory) = self.run_planner(|| Ok(self.clone()))?;
         for limit in limits {
             let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
-            let (counts, _memory) = self.run_planner(|| Ok(Dispatch { query: limit.query.clone(), record, ..self.clone() }))?;
+            let (counts, _memory) =
+                self.run_planner(|| Ok(Dispatch { query: limit.query.clone(), record, ..self.clone() }))?;
             match counts.run_as_written(&Delivery::Keep, None).await {
                 Ok(mut finished) => {
                     let batch = finished.take_rows(Fields::new()).next(1).await?.expect("the counts are one row");

@@ -161,7 +161,9 @@ fn not_yet_defined(what: &str) -> SqlError {
 impl Served {
     async fn answer(&self, attempt: u32, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
         let value = match operation {
-            SequenceOperation::Next { count, is_for_identity } => return self.next(attempt, id, count, is_for_identity).await,
+            SequenceOperation::Next { count, is_for_identity } => {
+                return self.next(attempt, id, count, is_for_identity).await;
+            }
             SequenceOperation::Set(position) => self.set(id, position).await?,
             SequenceOperation::Current => self.current(id)?,
             SequenceOperation::Latest => {

@@ -1,6 +1,6 @@
 //! The register of a statement's columns.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use expr::{Column, ColumnId};
 use model::{ColumnNumber, ObjectId, Type};
@@ -19,6 +19,8 @@ pub struct Columns {
     /// The modifier of each column that has one in PostgreSQL. A column's own type may have a scale or a length that it
     /// only happens to have, and never has the digits of a second.
     pub modifiers: HashMap<ColumnId, Modifier>,
+    /// The marks that stand for ANY or ALL over an array. PostgreSQL tests those as it does any expression.
+    pub array_tests: HashSet<ColumnId>,
     ctes: u32,
 }
 
@@ -35,6 +37,9 @@ impl Columns {
     pub fn add_like(&mut self, column: Column) -> Column {
         let new = self.add(self.name(column.id).to_owned(), column.ty);
         self.set_modifier(new, self.modifier(column));
+        if self.array_tests.contains(&column.id) {
+            self.array_tests.insert(new.id);
+        }
         new
     }
 

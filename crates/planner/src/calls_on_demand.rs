@@ -16,35 +16,31 @@ use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
-use crate::computed_limits::Counts;
-use crate::decorrelate::is_repeatable;
+use crate::computed_limits::{Counts, scans_of};
+use crate::condition::{Condition, results_of, store};
+use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::{contains, writes};
-use crate::scalar::{ColumnSet, columns_of, ids, size, substitute};
+use crate::scalar::{ColumnSet, columns_of, ids, substitute};
 use crate::subquery_joins::is_subquery;
-
-/// Nested projections could otherwise double a condition at each level.
-pub const LARGEST_CONDITION: usize = 1000;
 
 pub fn limit_to_demand(root: &mut Logical, columns: &mut Columns) {
     if root.runs_even_if_unused() {
         if contains(root, &|node| matches!(node, Logical::Limit { limit: Some(_), .. })) {
-            root.visit_mut(&mut compute_as_read);
+            compute_as_read(root);
         }
         Pass { columns, scans: HashMap::new() }.visit(root, None);
     }
 }
 
-/// Puts a WITH query that makes calls in the place of its only scan, if a limit could end it there. It keeps its fence.
+/// Puts each WITH query that makes or may read calls in the place of its only scan, so that a limit can end it.
 fn compute_as_read(node: &mut Logical) {
+    inputs_run_once(node).into_iter().for_each(compute_as_read);
     let Logical::With { cte, definition, body } = node else { return };
-    let mut scans = 0;
-    body.visit(&mut |it| scans += usize::from(matches!(it, Logical::CteScan { cte: scanned, .. } if scanned == cte)));
-    if scans != 1 || !definition.runs_even_if_unused() || writes(definition) {
-        return;
-    }
-    if let Some(scan) = first_source(body)
-        && let Logical::CteScan { cte: scanned, columns } = scan
-        && scanned == cte
+    if scans_of(*cte, body) == 1
+        && (definition.runs_even_if_unused() || contains(definition, &is_cte_scan))
+        && !writes(definition)
+        && let Some(scan) = scan_run_once(body, *cte)
+        && let Logical::CteScan { columns, .. } = scan
     {
         let exprs = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into())).collect();
         *scan = definition.take().project(exprs);
@@ -52,15 +48,24 @@ fn compute_as_read(node: &mut Logical) {
     }
 }
 
-/// The leaf whose rows a plan reads first, unless they are joined.
-fn first_source(node: &mut Logical) -> Option<&mut Logical> {
-    match node {
-        Logical::CteScan { .. } => Some(node),
-        Logical::With { body, .. } => first_source(body),
-        Logical::Join { kind, left, .. } => is_subquery(kind).then(|| first_source(left))?,
-        Logical::Recursive { .. } => None,
-        _ => first_source(node.inputs_mut().into_iter().next()?),
+fn scan_run_once(node: &mut Logical, cte: CteId) -> Option<&mut Logical> {
+    if matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte) {
+        return Some(node);
     }
+    inputs_run_once(node).into_iter().find_map(|input| scan_run_once(input, cte))
+}
+
+fn inputs_run_once(node: &mut Logical) -> Vec<&mut Logical> {
+    let count = match node {
+        Logical::Join { right, .. } if !right.free_columns().is_empty() => 1,
+        Logical::Recursive { .. } => 1,
+        _ => usize::MAX,
+    };
+    node.inputs_mut().into_iter().take(count).collect()
+}
+
+fn is_cte_scan(node: &Logical) -> bool {
+    matches!(node, Logical::CteScan { .. })
 }
 
 /// Removes each sort between a limit and the draws from a sequence that were made in the same order, if a filter lies there.
@@ -72,33 +77,43 @@ pub fn stream_to_limits(root: &mut Logical) {
             sort = input;
         }
         if let Logical::Sort { input, keys } = sort
-            && draws_in_order(input, keys)
+            && calls_in_order(input, keys, false)
         {
             *sort = input.take();
         }
     });
 }
 
-/// Whether nothing but limits, filters and projections, of which the lowest draws, lie above a sort by these keys.
-fn draws_in_order(node: &Logical, order: &[SortKey]) -> bool {
-    let (Logical::Filter { input, .. } | Logical::Project { input, .. } | Logical::Limit { input, .. }) = node else {
-        return false;
-    };
-    match &**input {
-        Logical::Sort { keys, .. } => keys == order && node.exprs().into_iter().any(Expr::runs_even_if_unused),
-        _ => draws_in_order(input, order),
+/// Whether nothing but limits, filters and projections, of which one makes calls, lie above a sort by these keys.
+fn calls_in_order(node: &Logical, order: &[SortKey], has_calls: bool) -> bool {
+    match node {
+        Logical::Sort { keys, .. } => keys == order && has_calls,
+        Logical::Filter { input, .. } | Logical::Project { input, .. } | Logical::Limit { input, .. } => {
+            calls_in_order(input, order, has_calls || node.exprs().into_iter().any(Expr::runs_even_if_unused))
+        }
+        _ => false,
+    }
+}
+
+/// Whether the rows come from a sort whose keys begin with these, so that PostgreSQL does not sort them again.
+fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>) -> bool {
+    match node {
+        Logical::Sort { keys, .. } => keys.starts_with(&order),
+        Logical::Filter { input, .. } => is_sorted_by(input, order),
+        Logical::Project { input, exprs } => {
+            order.iter_mut().for_each(|key| key.expr = substitute(key.expr.clone(), exprs));
+            order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order)
+        }
+        _ => false,
     }
 }
 
 impl Counts {
-    /// Whether they can be computed a second time, beneath the calls.
-    fn are_fixed(&self) -> bool {
-        is_repeatable(&self.source) && !contains(&self.source, &|it| matches!(it, Logical::CteScan { .. }))
-    }
-
-    fn use_outer_row(&self) -> bool {
-        !self.source.free_columns().is_empty()
-            || !columns_of([&self.offset, &self.limit]).is_subset(&ids(&self.source.outputs()))
+    /// Whether they mean the same anywhere in the plan, as in the definition of a WITH query.
+    fn are_self_contained(&self) -> bool {
+        self.source.free_columns().is_empty()
+            && !contains(&self.source, &is_cte_scan)
+            && columns_of([&self.offset, &self.limit]).is_subset(&ids(&self.source.outputs()))
     }
 
     /// Keeps the rows that are read, given how many that count come before each.
@@ -123,9 +138,9 @@ struct Demand {
     /// A further bound on that number.
     counts: Option<Counts>,
     /// The conditions that PostgreSQL tests before the calls. Each list is in the order of evaluation.
-    sinking: Vec<Expr>,
+    sinking: Vec<Condition>,
     /// Those above a fence. The calls are made for the rows that fail them too.
-    fenced: Vec<Expr>,
+    fenced: Vec<Condition>,
     /// The columns of an outer query, which the conditions may use anywhere beneath the limit.
     outer: ColumnSet,
 }
@@ -135,7 +150,7 @@ impl Demand {
         Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new(), outer: ids(&plan.free_columns()) }
     }
 
-    fn conditions(&self) -> impl Iterator<Item = &Expr> {
+    fn conditions(&self) -> impl Iterator<Item = &Condition> {
         self.sinking.iter().chain(&self.fenced)
     }
 
@@ -144,7 +159,8 @@ impl Demand {
     }
 
     fn is_about(&self, columns: &[Column]) -> bool {
-        columns_of(self.conditions()).is_subset(&(&ids(columns) | &self.outer))
+        let known = &ids(columns) | &self.outer;
+        self.conditions().all(|condition| condition.columns().is_subset(&known))
     }
 
     fn beneath_fence(self) -> Demand {
@@ -152,16 +168,30 @@ impl Demand {
     }
 
     fn beneath_filter(self, predicate: &Expr) -> Option<Demand> {
-        let sinking = [predicate.clone().into_conjuncts(), self.sinking].concat();
+        let own = predicate.clone().into_conjuncts().into_iter().map(Condition::new);
+        let sinking = own.chain(self.sinking).collect();
         (!predicate.is_volatile()).then_some(Demand { sinking, ..self })
     }
 
-    fn beneath_projection(mut self, exprs: &[(Column, Expr)]) -> Option<Demand> {
-        for condition in self.sinking.iter_mut().chain(&mut self.fenced) {
-            *condition = substitute(std::mem::replace(condition, Expr::TRUE), exprs);
+    fn beneath_projection(self, exprs: &[(Column, Expr)]) -> Option<Demand> {
+        let beneath = |it: Condition| it.beneath(exprs).filter(|it| !it.test.stays_in_its_list());
+        let sinking = self.sinking.into_iter().map(beneath).collect::<Option<_>>()?;
+        let fenced = self.fenced.into_iter().map(beneath).collect::<Option<_>>()?;
+        Some(Demand { sinking, fenced, ..self })
+    }
+
+    /// A condition with a subquery is tested after the calls, unless [`crate::conditions_before_calls`] has sunk it.
+    fn beneath_subquery(mut self, kind: &JoinKind, subquery: &Logical) -> Option<Demand> {
+        let results = results_of(kind, subquery);
+        if self.conditions().any(|it| it.reads(&results)) {
+            let has_volatile_test = matches!(kind, JoinKind::Mark { test, .. } if test.is_volatile());
+            if has_volatile_test || !is_repeatable(subquery) || contains(subquery, &is_cte_scan) {
+                return None;
+            }
+            self.fenced.splice(..0, self.sinking.extract_if(.., |it| it.reads(&results)));
+            self.fenced.iter_mut().for_each(|it| it.take_along(kind, subquery));
         }
-        let is_usable = self.conditions().all(|it| !it.stays_in_its_list() && size(it) <= LARGEST_CONDITION);
-        is_usable.then_some(self)
+        Some(self)
     }
 
     /// What serves two scans of a WITH query. `None` stands for all rows.
@@ -179,9 +209,8 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     fn visit(&mut self, node: &mut Logical, demand: Option<Demand>) {
-        if let Some(counts) = Counts::of(node).filter(Counts::are_fixed) {
-            let rows = Counts::rows_of(node);
-            return self.visit(rows, Some(Demand { counts: Some(counts), ..Demand::first(u64::MAX, rows) }));
+        if Counts::of(node).is_some() {
+            return self.visit_computed_limit(node);
         }
         match node {
             Logical::Limit { input, offset, limit } => {
@@ -220,14 +249,18 @@ impl Pass<'_> {
                     columns.iter().map(|(own, id)| (*own, (*own, Column { id: *id, ty: own.ty }.into()))).unzip();
                 // The definition may lie outside the subquery.
                 let demand = demand.map(|demand| Demand { outer: ColumnSet::new(), ..demand.beneath_fence() });
-                let demand = demand.filter(|it| it.is_about(&own) && !it.counts.iter().any(Counts::use_outer_row));
+                let demand = demand.filter(|it| it.is_about(&own) && it.counts.iter().all(Counts::are_self_contained));
                 self.scans.entry(*cte).or_default().push(demand.and_then(|it| it.beneath_projection(&shared)));
             }
             Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
                 let only_exists = matches!(kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE);
-                self.visit(left, demand);
+                self.visit(left, demand.and_then(|demand| demand.beneath_subquery(kind, right)));
                 let demand = only_exists.then(|| Demand::first(1, right));
                 self.visit(right, demand);
+            }
+            Logical::Sort { input, keys } => {
+                let demand = demand.filter(|_| !keys.is_empty() && is_sorted_by(input, keys.clone()));
+                self.visit(input, demand);
             }
             // PostgreSQL numbers the rows as they come.
             Logical::Window { input, window }
@@ -245,6 +278,29 @@ impl Pass<'_> {
         }
     }
 
+    /// The counts will be computed once more, beneath the calls. So a subquery that might then give another is stored.
+    fn visit_computed_limit(&mut self, filter: &mut Logical) {
+        let mut stored = Vec::new();
+        let has_calls = Counts::rows_of(filter).runs_even_if_unused();
+        let mut node = filter.inputs_mut().remove(0);
+        while let Logical::Join { kind, left, right, .. } = node {
+            self.visit(right, None);
+            // It would lose its guard, which only another subquery can be.
+            let may_need_guard = can_fail(right) && matches!(**left, Logical::Join { .. });
+            if has_calls && *kind == JoinKind::Single && !is_repeatable(right) && !may_need_guard {
+                stored.push(store(right, self.columns));
+            }
+            node = left;
+        }
+        let mut counts = Counts::of(filter).expect("the caller has found them");
+        [&mut counts.offset, &mut counts.limit].into_iter().for_each(Expr::remove_stand_ins);
+        let are_fixed = is_repeatable(&counts.source) && !counts.offset.is_volatile() && !counts.limit.is_volatile();
+        let rows = Counts::rows_of(filter);
+        let demand = are_fixed.then(|| Demand { counts: Some(counts), ..Demand::first(u64::MAX, rows) });
+        self.visit(rows, demand);
+        *filter = stored.into_iter().fold(filter.take(), |body, (cte, definition)| body.after(cte, definition));
+    }
+
     /// Drops the rows that come after the last one that is demanded.
     fn keep_demanded(&mut self, plan: &mut Logical, demand: Demand) {
         // Among rows in no order, it is open how many come before one that meets a condition.
@@ -256,13 +312,15 @@ impl Pass<'_> {
         if is_open || may_not_end || !demand.is_about(&plan.outputs()) || plan.has_at_most_one_row() || writes(plan) {
             return;
         }
-        let input = Box::new(plan.take().filter(Expr::all(demand.sinking)));
+        let sinking = demand.sinking.into_iter().map(|condition| condition.test).collect();
+        let mut input = Box::new(plan.take().filter(Expr::all(sinking)));
         if !is_counted {
             *plan = Logical::Limit { input, offset: 0, limit: Some(demand.rows) };
             return;
         }
         let earlier = self.columns.add("count", Type::Int8);
-        let count = Aggregate { filter: Some(Expr::all(demand.fenced)), ..Aggregate::count_rows() };
+        let fenced = demand.fenced.into_iter().map(|condition| condition.join_to(&mut input, self.columns)).collect();
+        let count = Aggregate { filter: Some(Expr::all(fenced)), ..Aggregate::count_rows() };
         let frame = Frame { units: FrameUnits::Rows, end: FrameBound::Offset(-1), ..Frame::default() };
         let calls = vec![(earlier, WindowCall { function: WindowFunction::Aggregate(count), frame })];
         let wanted = Expr::bigint(demand.rows.try_into().unwrap_or(i64::MAX));

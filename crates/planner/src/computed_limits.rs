@@ -1,7 +1,7 @@
 //! Finds the LIMIT and OFFSET that subqueries give to rows that make calls, so that those can be computed beforehand.
 //!
-//! The binder numbers the rows of such a limit, which reads them all. Once the counts are known, a plain limit is put
-//! beneath the numbering, and [`crate::calls_on_demand`] spares the calls as it does for any other.
+//! The binder numbers the rows of such a limit, which reads them all. Once the counts are known, a plain limit takes
+//! its place, and [`crate::calls_on_demand`] spares the calls as it does for any other.
 //!
 //! Invariant: a count is computed beforehand only if that has no effect, and if nothing else can see another version of
 //! the rows that it reads.
@@ -12,6 +12,7 @@ use plan::logical::{CteId, Logical, Query};
 
 use crate::decorrelate::is_repeatable;
 use crate::rewrite::{contains, writes};
+use crate::scalar::ids;
 use crate::subquery_joins::is_subquery;
 
 /// The counts of a limit that the binder did not know.
@@ -26,11 +27,11 @@ pub(crate) struct Counts {
 impl Counts {
     /// Recognises the filter that the binder makes of such a limit, if it takes its rows as they come.
     pub fn of(node: &Logical) -> Option<Counts> {
-        let Logical::Filter { input, predicate: predicate @ Expr::Case { branches, .. } } = node else { return None };
+        let Logical::Filter { input, predicate: Expr::Case { branches, .. } } = node else { return None };
         let (Expr::Coalesce(tests), _) = branches.first()? else { return None };
         let Expr::Compare(CompareOp::LtEq, place, limit) = tests.first()? else { return None };
         let (Expr::Call { args: terms, .. }, Expr::Call { name, args, .. }) = (&**place, &**limit) else { return None };
-        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) || predicate.is_volatile() {
+        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) {
             return None;
         }
         let mut subqueries = Vec::new();
@@ -82,28 +83,49 @@ impl ComputedLimit {
     /// Puts the row that its query returned in the place of its counts.
     pub fn settle(&self, statement: &mut Query, row: &[Value]) {
         let [offset, limit] = [&row[0], &row[1]].map(|count| count.as_int().map(|count| count as u64));
-        let read = limit.map(|limit| if limit == 0 { 0 } else { limit.saturating_add(offset.unwrap_or(0)) });
-        let made = crate::scalar::ids(&self.counts.source.outputs());
-        let is_its_own = |count: &Expr| !count.columns().is_disjoint(&made);
+        let made = self.counts.source.outputs();
+        let is_its_own = |count: &Expr| !count.columns().is_disjoint(&ids(&made));
         statement.root.visit_mut(&mut |node| {
-            if read.is_some() && Counts::of(node).is_some_and(|it| is_its_own(&it.offset) || is_its_own(&it.limit)) {
-                let rows = Counts::rows_of(node);
-                *rows = Logical::Limit { input: Box::new(rows.take()), offset: 0, limit: read };
+            if Counts::of(node).is_some_and(|it| is_its_own(&it.offset) || is_its_own(&it.limit)) {
+                let unread = made.iter().map(|column| (*column, Expr::null(column.ty))).collect();
+                *node = plain_limit(node.take(), offset.unwrap_or(0), limit).extend(unread);
             }
+            // The rows that were skipped may be told by the offset further up.
             for expr in node.exprs_mut() {
                 expr.replace(&mut |part| {
-                    let Expr::Call { name, ty, .. } = part else { return None };
-                    let count = &row[["(offset)", "(limit)"].iter().position(|it| *it == &**name)?];
-                    let args = vec![Expr::Literal(count.clone(), Type::Int8)];
-                    is_its_own(part).then(|| Expr::Call { name: name.clone(), args, ty: *ty })
+                    let is_offset = matches!(part, Expr::Call { name, .. } if name == "(offset)") && is_its_own(part);
+                    is_offset.then(|| Expr::Literal(row[0].clone(), Type::Int8))
                 });
             }
         });
     }
 }
 
+/// What takes the place of the binder's filter. It has the same columns, but for those of the subqueries.
+fn plain_limit(filter: Logical, mut offset: u64, mut limit: Option<u64>) -> Logical {
+    let Logical::Filter { mut input, predicate: Expr::Case { branches, .. } } = filter else { unreachable!() };
+    let keeps_skipped = matches!(branches[0].1, Expr::Or(_));
+    if keeps_skipped {
+        limit = limit.map(|limit| if limit == 0 { 0 } else { limit.saturating_add(offset) });
+        offset = 0;
+    }
+    while let Logical::Join { left, .. } = *input {
+        input = left;
+    }
+    let Logical::UnionAll { columns, mut inputs } = *input else { unreachable!("a row of NULLs has been added") };
+    let (mut numbered, own) = inputs.remove(0);
+    let rows = Counts::rows_of(&mut numbered);
+    *rows = Logical::Limit { input: Box::new(rows.take()), offset, limit };
+    numbered.project(columns.into_iter().zip(own.into_iter().map(Expr::Column)).collect())
+}
+
 /// `ctes` are those around the node, outermost first.
-fn search<'p>(node: &'p Logical, ctes: &mut Vec<(CteId, &'p Logical)>, statement: &Query, found: &mut Vec<ComputedLimit>) {
+fn search<'p>(
+    node: &'p Logical,
+    ctes: &mut Vec<(CteId, &'p Logical)>,
+    statement: &Query,
+    found: &mut Vec<ComputedLimit>,
+) {
     if let Logical::With { cte, definition, body } = node {
         search(definition, ctes, statement, found);
         ctes.push((*cte, definition));
@@ -124,7 +146,9 @@ fn search<'p>(node: &'p Logical, ctes: &mut Vec<(CteId, &'p Logical)>, statement
             && !root.runs_even_if_unused()
             && !contains(&root, &is_unfit)
             && !contains(&root, &|it| matches!(it, Logical::CteScan { cte, .. } if !defines(&root, *cte)))
-            && definitions.into_iter().all(is_repeatable)
+            && definitions
+                .into_iter()
+                .all(|(cte, it)| is_repeatable(it) || scans_of(cte, &root) == scans_of(cte, &statement.root))
         {
             let outputs = outputs.map(|column| ("count".to_owned(), column)).into();
             found.push(ComputedLimit { counts, query: Query { root, outputs, columns } });
@@ -133,17 +157,23 @@ fn search<'p>(node: &'p Logical, ctes: &mut Vec<(CteId, &'p Logical)>, statement
     node.inputs().into_iter().for_each(|input| search(input, ctes, statement, found));
 }
 
+pub(crate) fn scans_of(id: CteId, plan: &Logical) -> usize {
+    let mut scans = 0;
+    plan.visit(&mut |it| scans += usize::from(matches!(it, Logical::CteScan { cte, .. } if *cte == id)));
+    scans
+}
+
 fn defines(plan: &Logical, id: CteId) -> bool {
     contains(plan, &|it| matches!(it, Logical::With { cte, .. } if *cte == id))
 }
 
 /// Puts the WITH queries that a plan reads around it, and returns them too.
-fn with_definitions<'p>(mut plan: Logical, ctes: &[(CteId, &'p Logical)]) -> (Logical, Vec<&'p Logical>) {
+fn with_definitions<'p>(mut plan: Logical, ctes: &[(CteId, &'p Logical)]) -> (Logical, Vec<(CteId, &'p Logical)>) {
     let mut read = Vec::new();
     for &(id, definition) in ctes.iter().rev() {
-        if contains(&plan, &|it| matches!(it, Logical::CteScan { cte, .. } if *cte == id)) {
+        if scans_of(id, &plan) > 0 {
             plan = plan.after(id, definition.clone());
-            read.push(definition);
+            read.push((id, definition));
         }
     }
     (plan, read)

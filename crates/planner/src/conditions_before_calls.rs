@@ -10,26 +10,22 @@
 //! Invariant: a condition is taken from its filter only if each row that comes there has met it. A subquery that might
 //! give two results is computed once.
 
-use std::collections::HashMap;
-
 use expr::{Column, ColumnId, CompareOp, Expr};
+use itertools::Itertools;
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
-use crate::calls_on_demand::LARGEST_CONDITION;
+use crate::condition::{Condition, results_of, store};
 use crate::decorrelate::is_repeatable;
 use crate::rewrite::writes;
-use crate::scalar::{
-    ColumnSet, equal_means_same, ids, is_swayed_by_order, rejects_nulls, rename, size, substitute,
-    tells_equal_values_apart,
-};
+use crate::scalar::{ColumnSet, equal_means_same, ids, is_swayed_by_order, rejects_nulls, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 pub fn sink(root: &mut Logical, columns: &mut Columns) {
     if !root.runs_even_if_unused() {
         return;
     }
-    let mut pass = Pass { columns, subqueries: Vec::new(), origins: 0, stored: ColumnSet::new(), copied: Vec::new() };
+    let mut pass = Pass { columns, origins: 0, copied: Vec::new(), varying: ColumnSet::new(), must_store: false };
     let mut sunk = root.clone();
     pass.visit(&mut sunk, Vec::new());
     // A stored subquery has no guard, so it is stored only if two versions of it would be read.
@@ -40,231 +36,228 @@ pub fn sink(root: &mut Logical, columns: &mut Columns) {
         }
         _ => read.extend(node.exprs().into_iter().flat_map(Expr::columns)),
     });
-    let is_read_twice = |it: &&Subquery| it.copies > 1 || !ids(&it.results).is_disjoint(&read);
-    let varying = pass.copied.iter().filter(is_read_twice).filter(|it| !is_repeatable(&it.plan));
-    pass.stored = varying.flat_map(|it| ids(&it.results)).collect();
-    if pass.stored.is_empty() { *root = sunk } else { _ = pass.visit(root, Vec::new()) }
+    let copies = pass.copied.iter().counts();
+    pass.varying.retain(|id| copies.get(id).is_some_and(|copies| *copies > 1 || read.contains(id)));
+    if pass.varying.is_empty() {
+        *root = sunk;
+    } else {
+        pass.must_store = true;
+        pass.visit(root, Vec::new());
+    }
 }
 
 /// Names a conjunct of a filter.
 type Origin = usize;
 
 #[derive(Clone)]
-struct Condition {
-    test: Expr,
+struct Sinking {
+    condition: Condition,
     /// The conjunct that it can stand for. `None` if it only follows from one.
     origin: Option<Origin>,
 }
 
-/// One that does not use the rows that it is joined to.
-struct Subquery {
-    kind: JoinKind,
-    plan: Logical,
-    results: Vec<Column>,
-    copies: usize,
+impl Sinking {
+    fn new(mut test: Expr, origin: Option<Origin>) -> Option<Sinking> {
+        test.remove_stand_ins();
+        (!test.is_volatile()).then(|| Sinking { condition: Condition::new(test), origin })
+    }
 }
 
 struct Pass<'a> {
     columns: &'a mut Columns,
-    /// Those whose joins lie above the node.
-    subqueries: Vec<Subquery>,
     origins: Origin,
-    /// The results of those that are to be stored.
-    stored: ColumnSet,
-    copied: Vec<Subquery>,
+    /// The results of subqueries, once for each copy.
+    copied: Vec<ColumnId>,
+    /// Those whose copies might disagree.
+    varying: ColumnSet,
+    must_store: bool,
 }
 
 impl Pass<'_> {
     /// The conditions are in the order of evaluation. Returns those that all the node's rows now meet.
-    fn visit(&mut self, node: &mut Logical, mut conditions: Vec<Condition>) -> Vec<Origin> {
+    fn visit(&mut self, node: &mut Logical, mut sinking: Vec<Sinking>) -> Vec<Origin> {
         if !node.runs_even_if_unused() {
             return Vec::new();
         }
         let makes_calls = node.exprs().into_iter().any(Expr::runs_even_if_unused);
         match node {
-            Logical::Project { input, exprs } => self.visit_input(input, defined_by(exprs, conditions), makes_calls),
+            Logical::Project { input, exprs } => self.visit_input(input, beneath(exprs, sinking), makes_calls),
             Logical::Filter { input, predicate } => {
-                let first = self.origins;
-                let conjuncts = predicate.clone().into_conjuncts();
+                let conjuncts = predicate.clone().into_conjuncts().into_iter().zip(self.origins..).collect_vec();
                 self.origins += conjuncts.len();
-                let own = conjuncts.iter().zip(first..).filter(|(test, _)| !test.is_volatile());
-                let own = own.map(|(test, origin)| Condition { test: test.clone(), origin: Some(origin) });
-                let met = self.visit_input(input, own.chain(conditions).collect(), makes_calls);
-                let rest = conjuncts.iter().zip(first..).filter(|(_, origin)| !met.contains(origin));
-                let rest: Vec<_> = rest.map(|(test, _)| test.clone()).collect();
-                if rest.len() < conjuncts.len() {
-                    *node = input.take().filter(Expr::all(rest));
+                let own = conjuncts.iter().filter_map(|(test, origin)| Sinking::new(test.clone(), Some(*origin)));
+                let met = self.visit_input(input, own.chain(sinking).collect(), makes_calls);
+                if conjuncts.iter().any(|(_, origin)| met.contains(origin)) {
+                    let rest = conjuncts.into_iter().filter(|(_, origin)| !met.contains(origin));
+                    *node = input.take().filter(Expr::all(rest.map(|(test, _)| test).collect()));
                 }
                 met
             }
-            Logical::Join { kind, .. } if is_subquery(kind) => self.visit_subquery(node, conditions),
-            Logical::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => self.visit_join(node, conditions),
+            Logical::Join { kind, .. } if is_subquery(kind) => self.visit_subquery(node, sinking),
+            Logical::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => self.visit_join(node, sinking),
             Logical::With { definition, body, .. } => {
                 self.visit(definition, Vec::new());
-                self.visit(body, conditions)
+                self.visit(body, sinking)
             }
             Logical::UnionAll { columns, inputs } => {
-                let mut met: Vec<_> = conditions.iter().filter_map(|it| it.origin).collect();
+                let mut met = sinking.iter().filter_map(|it| it.origin).collect_vec();
                 for (input, own) in inputs {
-                    let names: Vec<_> = columns.iter().zip(own).map(|(united, own)| (*united, (*own).into())).collect();
-                    let met_here = self.visit(input, defined_by(&names, conditions.clone()));
+                    let names = columns.iter().zip(own).map(|(united, own)| (*united, (*own).into())).collect_vec();
+                    let met_here = self.visit(input, beneath(&names, sinking.clone()));
                     met.retain(|origin| met_here.contains(origin));
                 }
                 met
             }
             _ => {
-                let passable = passable_columns(node);
-                let has_groups = matches!(node, Logical::Aggregate { .. } | Logical::Window { .. });
-                let blocked = &ids(&node.outputs()) - passable.as_ref().unwrap_or(&ColumnSet::new());
-                conditions.retain(|it| passable.is_some() && it.test.columns().is_disjoint(&blocked));
-                conditions.retain(|it| !(has_groups && tells_equal_values_apart(&it.test)));
-                let visit = |input| self.visit_input(input, conditions.clone(), makes_calls);
+                sinking.retain(|it| may_pass(&it.condition, node));
+                let visit = |input| self.visit_input(input, sinking.clone(), makes_calls);
                 node.inputs_mut().into_iter().flat_map(visit).collect()
             }
         }
     }
 
-    fn visit_input(&mut self, input: &mut Logical, mut conditions: Vec<Condition>, feeds_calls: bool) -> Vec<Origin> {
-        let mut met = self.visit(input, conditions.clone());
+    fn visit_input(&mut self, input: &mut Logical, mut sinking: Vec<Sinking>, feeds_calls: bool) -> Vec<Origin> {
+        let mut met = self.visit(input, sinking.clone());
         if feeds_calls {
-            conditions.retain(|it| it.origin.is_none_or(|origin| !met.contains(&origin)));
-            let last = conditions.iter().rposition(|it| it.test.columns().iter().any(|id| self.maker_of(*id).is_some()));
-            conditions.truncate(last.map_or(0, |last| last + 1));
-            met.extend(self.apply(input, conditions));
+            sinking.retain(|it| it.origin.is_none_or(|origin| !met.contains(&origin)));
+            sinking.truncate(sinking.iter().rposition(|it| it.condition.has_subquery()).map_or(0, |last| last + 1));
+            met.extend(self.apply(input, sinking));
         }
         met
     }
 
-    fn visit_subquery(&mut self, node: &mut Logical, conditions: Vec<Condition>) -> Vec<Origin> {
+    fn visit_subquery(&mut self, node: &mut Logical, mut sinking: Vec<Sinking>) -> Vec<Origin> {
         let Logical::Join { kind, left, right, .. } = node else { unreachable!("the caller matched a join") };
         self.visit(right, Vec::new());
-        let (results, is_of_one_value) = match kind {
-            JoinKind::Mark { mark, test } => (vec![*mark], *test == Expr::TRUE),
-            _ => (right.outputs(), true),
-        };
-        if !is_of_one_value || right.runs_even_if_unused() || !correlated_columns(left, right).is_empty() {
-            return self.visit_input(left, without(&results, &conditions), right.runs_even_if_unused());
+        let results = results_of(kind, right);
+        let is_uncorrelated = correlated_columns(left, right).is_empty();
+        let is_constant = is_uncorrelated && !matches!(kind, JoinKind::Mark { test, .. } if *test != Expr::TRUE);
+        // The array of `= ANY (ARRAY(...))` is a constant too, and one that is not a subquery's has no table.
+        let is_of_array = matches!(kind, JoinKind::Mark { mark, test }
+            if self.columns.array_tests.contains(&mark.id) && !test.is_volatile())
+            && (is_uncorrelated || is_made_of_expressions(right));
+        if !is_constant && !is_of_array {
+            return self.visit_input(left, without(&results, &sinking), right.runs_even_if_unused());
         }
-        let mut definition = None;
-        if !self.stored.is_disjoint(&ids(&results)) {
-            let row = Logical::unit().join(std::mem::replace(kind, JoinKind::Single), right.take(), Expr::TRUE);
-            let (row, renamed) = row.duplicate(self.columns);
-            let cte = self.columns.add_cte();
-            **right = Logical::CteScan { cte, columns: results.iter().map(|it| (*it, renamed[&it.id].id)).collect() };
-            definition = Some((cte, row));
+        let mut stored = None;
+        if self.must_store && !self.varying.is_disjoint(&ids(&results)) {
+            // EXISTS needs one row of what may be very many.
+            if is_constant && *kind != JoinKind::Single {
+                **right = Logical::Limit { input: Box::new(right.take()), offset: 0, limit: Some(1) }.keep([]);
+            }
+            stored = Some(store(right, self.columns));
+        } else if !self.must_store && !is_repeatable(right) {
+            self.varying.extend(ids(&results));
         }
-        self.subqueries.push(Subquery { kind: kind.clone(), plan: Logical::clone(right), results, copies: 0 });
-        let met = self.visit(left, conditions);
-        self.copied.extend(self.subqueries.pop().filter(|it| it.copies > 0));
-        if let Some((cte, row)) = definition {
-            *node = node.take().after(cte, row);
+        sinking.iter_mut().for_each(|it| it.condition.take_along(kind, right));
+        let met = self.visit(left, sinking);
+        if let Some((cte, definition)) = stored {
+            *node = node.take().after(cte, definition);
         }
         met
     }
 
-    fn visit_join(&mut self, node: &mut Logical, above: Vec<Condition>) -> Vec<Origin> {
+    fn visit_join(&mut self, node: &mut Logical, above: Vec<Sinking>) -> Vec<Origin> {
         let Logical::Join { kind, left, right, condition } = node else { unreachable!("the caller matched a join") };
-        let (lefts, rights) = (left.outputs(), right.outputs());
-        let own = condition.clone().into_conjuncts().into_iter().filter(|test| !test.is_volatile());
-        let mut all: Vec<_> = own.map(|test| Condition { test, origin: None }).collect();
+        let lefts = left.outputs();
+        let rights = right.outputs();
         let is_inner = *kind == JoinKind::Inner;
-        let holds_for_pairs = |it: &&Condition| is_inner || rejects_nulls(&it.test, &ids(&rights));
-        let is_strengthened = is_inner || above.iter().any(|it| holds_for_pairs(&it));
-        all.extend(above.iter().filter(holds_for_pairs).cloned());
-        let derived = equated_to_constants(&all, &above, &ids(&[&lefts[..], &rights].concat()));
-        all.extend(derived);
-        let for_left = without(&rights, if is_inner { &all } else { &above });
-        let for_left = if is_strengthened && !is_inner { [without(&rights, &all), for_left].concat() } else { for_left };
-        let mut for_right = without(&lefts, &all);
+        let needs_match = |it: &&Sinking| is_inner || rejects_nulls(&it.condition.test, &ids(&rights));
+        let own = condition.clone().into_conjuncts().into_iter();
+        let mut of_pairs = own.filter_map(|test| Sinking::new(test, None)).collect_vec();
+        of_pairs.extend(above.iter().filter(needs_match).cloned());
+        of_pairs.extend(equated_to_constants(&of_pairs, &above, &ids(&[&lefts[..], &rights].concat())));
+        let mut for_left = without(&rights, &of_pairs);
+        let mut for_right = without(&lefts, &of_pairs);
         if !is_inner {
-            // A row that it drops there may come back with NULLs.
+            if !above.iter().any(|it| needs_match(&it)) {
+                for_left.clear();
+            }
+            for_left.extend(without(&rights, &above));
+            // A row whose match is dropped comes back with NULLs.
             for_right.iter_mut().for_each(|it| it.origin = None);
         }
         let mut met = Vec::new();
-        for (side, conditions) in [(left, for_left), (right, for_right)] {
+        for (side, sinking) in [(left, for_left), (right, for_right)] {
             if !is_inner && is_swayed_by_order(condition) {
-                self.visit(side, conditions.clone());
-                met.extend(self.apply(side, conditions));
+                self.visit(side, sinking.clone());
+                met.extend(self.apply(side, sinking));
             } else {
-                met.extend(self.visit_input(side, conditions, condition.runs_even_if_unused()));
+                met.extend(self.visit_input(side, sinking, condition.runs_even_if_unused()));
             }
         }
         met
     }
 
-    fn maker_of(&self, id: ColumnId) -> Option<usize> {
-        self.subqueries.iter().position(|subquery| subquery.results.iter().any(|result| result.id == id))
-    }
-
     /// Filters the rows, each time right above the subqueries that the condition reads, as the binder does.
-    fn apply(&mut self, rows: &mut Logical, conditions: Vec<Condition>) -> Vec<Origin> {
+    fn apply(&mut self, rows: &mut Logical, sinking: Vec<Sinking>) -> Vec<Origin> {
         if writes(rows) {
             return Vec::new();
         }
-        let mut names = HashMap::new();
-        let met = conditions.iter().filter_map(|it| it.origin).collect();
-        for Condition { mut test, .. } in conditions {
-            let mut read = Vec::new();
-            test.visit(&mut |part| read.extend(part.as_column()));
-            for column in read {
-                let Some(position) = self.maker_of(column.id).filter(|_| !names.contains_key(&column.id)) else {
-                    continue;
-                };
-                let subquery = &mut self.subqueries[position];
-                subquery.copies += 1;
-                let join = Logical::unit().join(subquery.kind.clone(), subquery.plan.clone(), Expr::TRUE);
-                let (mut join, renamed) = join.duplicate(self.columns);
-                *join.inputs_mut()[0] = rows.take();
-                *rows = join;
-                names.extend(renamed);
-            }
-            rename(&mut test, &names);
+        let met = sinking.iter().filter_map(|it| it.origin).collect();
+        for Sinking { condition, .. } in sinking {
+            self.copied.extend(ids(&condition.subqueries.outputs()));
+            let test = condition.join_to(rows, self.columns);
             *rows = rows.take().filter(test);
         }
         met
     }
 }
 
-/// The columns that a condition may use if it is to pass the node, or `None` if none may pass.
-fn passable_columns(node: &Logical) -> Option<ColumnSet> {
-    match node {
-        Logical::Sort { input, .. } | Logical::Series { input, .. } => Some(ids(&input.outputs())),
-        Logical::Aggregate { keys, .. } if !keys.is_empty() => Some(ids(keys)),
-        Logical::Window { window, .. } => Some(window.partition_by.iter().filter_map(|it| Some(it.as_column()?.id)).collect()),
-        Logical::Limit { .. } => Some(ColumnSet::new()),
-        _ => None,
+fn is_made_of_expressions(plan: &Logical) -> bool {
+    match plan {
+        Logical::Project { input, .. } | Logical::Series { input, .. } => {
+            !plan.is_volatile() && is_made_of_expressions(input)
+        }
+        _ => *plan == Logical::unit(),
     }
 }
 
-fn without(columns: &[Column], conditions: &[Condition]) -> Vec<Condition> {
-    let columns = ids(columns);
-    conditions.iter().filter(|it| it.test.columns().is_disjoint(&columns)).cloned().collect()
+/// Beneath a grouping, a window or a limit, a condition must keep or drop all the rows of a group alike.
+fn may_pass(condition: &Condition, node: &Logical) -> bool {
+    let keys = match node {
+        Logical::Sort { .. } | Logical::Series { .. } => return !condition.reads(&node.new_columns()),
+        Logical::Aggregate { keys, .. } if !keys.is_empty() => keys.clone(),
+        Logical::Window { window, .. } => window.partition_by.iter().filter_map(Expr::as_column).collect(),
+        Logical::Limit { .. } => Vec::new(),
+        _ => return false,
+    };
+    let of_subqueries = condition.subqueries.free_columns();
+    let is_alike = |key: &Column| {
+        equal_means_same(key.ty)
+            || !of_subqueries.contains(key)
+                && !(condition.test.columns().contains(&key.id) && tells_equal_values_apart(&condition.test))
+    };
+    !condition.reads(&node.outputs().into_iter().filter(|it| !(keys.contains(it) && is_alike(it))).collect_vec())
 }
 
-/// The conditions in the columns of a projection's input, but for those that read a call.
-fn defined_by(exprs: &[(Column, Expr)], conditions: Vec<Condition>) -> Vec<Condition> {
-    let calls: Vec<_> = exprs.iter().filter(|(_, expr)| expr.stays_in_its_list()).map(|(column, _)| *column).collect();
-    let define = |it: Condition| Condition { test: substitute(it.test, exprs), ..it };
-    without(&calls, &conditions).into_iter().map(define).filter(|it| size(&it.test) <= LARGEST_CONDITION).collect()
+fn without(columns: &[Column], sinking: &[Sinking]) -> Vec<Sinking> {
+    sinking.iter().filter(|it| !it.condition.reads(columns)).cloned().collect()
 }
 
-/// From `a = b` among `links` and `a = constant`, derives `b = constant`. A constant uses none of `row`.
-fn equated_to_constants(links: &[Condition], more: &[Condition], row: &ColumnSet) -> Vec<Condition> {
-    fn equalities(conditions: &[Condition]) -> impl Iterator<Item = (&Expr, &Expr)> {
-        let sides = conditions.iter().filter_map(|it| match &it.test {
-            Expr::Compare(CompareOp::Eq, a, b) if equal_means_same(a.ty()) => Some([(&**a, &**b), (&**b, &**a)]),
+fn beneath(exprs: &[(Column, Expr)], sinking: Vec<Sinking>) -> Vec<Sinking> {
+    sinking.into_iter().filter_map(|it| Some(Sinking { condition: it.condition.beneath(exprs)?, ..it })).collect()
+}
+
+/// From `a = b` among `links` and `a = constant`, derives `b = constant`. A constant uses no column of `row`.
+fn equated_to_constants(links: &[Sinking], more: &[Sinking], row: &ColumnSet) -> Vec<Sinking> {
+    fn equalities(sinking: &[Sinking]) -> impl Iterator<Item = (&Expr, &Expr, &Condition)> {
+        let sides = sinking.iter().filter_map(|Sinking { condition, .. }| match &condition.test {
+            Expr::Compare(CompareOp::Eq, a, b) if equal_means_same(a.ty()) && !condition.test.can_fail() => {
+                Some([(&**a, &**b, condition), (&**b, &**a, condition)])
+            }
             _ => None,
         });
         sides.flatten()
     }
     let is_of_row = |expr: &Expr| !expr.columns().is_disjoint(row);
-    let mut derived: Vec<Condition> = Vec::new();
-    for (a, b) in equalities(links).filter(|(a, b)| is_of_row(a) && is_of_row(b) && !b.can_fail()) {
+    let mut derived: Vec<Sinking> = Vec::new();
+    for (a, b, _) in equalities(links).filter(|(a, b, link)| is_of_row(a) && is_of_row(b) && !link.has_subquery()) {
         let known = equalities(links).chain(equalities(more));
-        for (_, constant) in known.filter(|(it, constant)| *it == a && !is_of_row(constant) && !constant.can_fail()) {
+        for (_, constant, source) in known.filter(|(it, constant, _)| *it == a && !is_of_row(constant)) {
             let test = Expr::Compare(CompareOp::Eq, Box::new(b.clone()), Box::new(constant.clone()));
-            if links.iter().chain(&derived).all(|it| it.test != test) {
-                derived.push(Condition { test, origin: None });
+            if links.iter().chain(&derived).all(|it| it.condition.test != test) {
+                derived.push(Sinking { condition: Condition { test, ..source.clone() }, origin: None });
             }
         }
     }

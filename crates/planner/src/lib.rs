@@ -27,6 +27,7 @@ mod capped_broadcast;
 mod census;
 mod checkpoints;
 mod computed_limits;
+mod condition;
 mod conditions_before_calls;
 mod constant_errors;
 mod cost;

@@ -109,19 +109,15 @@ impl Binder<'_> {
         needed
     }
 
-    /// The volatile operands of `late` that can wait with them, because neither `early` nor a subquery needs them.
+    /// The operands and subqueries of `late` that can wait with them, because `early` does not need them.
     pub fn late_operands<'e>(&self, late: impl Iterator<Item = &'e Expr>, early: &[Expr]) -> BTreeSet<ColumnId> {
-        let needed: BTreeSet<_> = late.flat_map(|expr| self.columns_needed_by(expr)).collect();
-        let mut operands = BTreeSet::new();
-        let mut needed_early: BTreeSet<_> = early.iter().flat_map(|expr| self.operands_of(expr)).collect();
-        for id in needed {
-            match self.deferred.get(&id) {
-                Some(Deferred::Computed(..)) => _ = operands.insert(id),
-                Some(other) => needed_early.extend(other.exprs().into_iter().flat_map(|expr| self.operands_of(expr))),
-                None => {}
-            }
-        }
-        &operands - &needed_early
+        let needed_early: BTreeSet<_> = early.iter().flat_map(|expr| self.columns_needed_by(expr)).collect();
+        let can_wait = |id: &ColumnId| match self.deferred.get(id) {
+            Some(Deferred::Alongside(first)) => first.columns().is_disjoint(&needed_early),
+            Some(_) => !needed_early.contains(id),
+            None => false,
+        };
+        late.flat_map(|expr| self.columns_needed_by(expr)).filter(can_wait).collect()
     }
 
     /// Whether an expression or one of its volatile operands passes a test.

@@ -3,7 +3,7 @@
 //! When the limit is met every worker's input ends at once, even one that is waiting for a motion. The inputs are
 //! then dropped, which tells their senders to stop.
 //!
-//! If a filter beneath it tests the results of calls that have effects, nothing can tell beforehand how many rows must make
+//! If a filter lies between it and calls that have effects, nothing can tell beforehand how many rows must make
 //! them. So the node that calls is given no more rows at a time than the limit still lacks. Once that has cost many round
 //! trips for a sequence, the filters are tried on a [forecast](expr::Sequences::forecast) of its values, which tells
 //! how many rows can draw at once.
@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use expr::Context;
+use expr::{Context, Expr};
 use futures::stream::{AbortHandle, abortable};
 use futures::{StreamExt, TryStreamExt};
 use model::{Batch, Result};
@@ -48,32 +48,25 @@ impl Progress {
 /// Cuts the batches of a node beneath a limit, so that the limit needs all the rows of each.
 pub struct Pacer {
     progress: Progress,
-    /// The filters and projections from that node up to the limit.
+    /// The filters, projections and limits from that node up to this one.
     nodes: Vec<Node>,
     context: Context,
     cuts: AtomicU64,
 }
 
 impl Pacer {
-    /// Returns the node to pace too: the lowest whose calls decide which rows come as far as the limit.
+    /// Returns the node to pace too: the lowest that makes calls for rows which a filter may keep from the limit.
     pub fn of(limit: &Node, progress: &Progress, context: &Context) -> Option<(NodeId, Pacer)> {
-        let mut tested = HashSet::new();
         let mut passed = Vec::new();
+        let mut is_filtered = false;
         let mut depth = 0;
         let mut node = &limit.inputs[0];
-        loop {
-            let deciding: Vec<_> = match &node.operator {
-                Operator::Filter(predicate) => vec![predicate],
-                Operator::Project(exprs) => {
-                    exprs.iter().filter(|it| tested.contains(&it.0.id)).map(|it| &it.1).collect()
-                }
-                _ => break,
-            };
+        while matches!(node.operator, Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. }) {
             passed.push(node);
-            if deciding.iter().any(|expr| expr.runs_even_if_unused()) {
+            is_filtered |= matches!(node.operator, Operator::Filter(_));
+            if is_filtered && evaluates(node, Expr::runs_even_if_unused) {
                 depth = passed.len();
             }
-            tested.extend(deciding.iter().flat_map(|expr| expr.columns()));
             node = &node.inputs[0];
         }
         let nodes: Vec<_> = passed[..depth].iter().rev().map(|node| Node::clone(node)).collect();
@@ -100,7 +93,7 @@ impl Pacer {
         let mut least = lacking.min(batch.rows() as u64) as usize;
         let mut most = batch.rows();
         let cuts = self.cuts.load(Relaxed);
-        if cuts >= MOST_CUTS && least < most && !self.has_effect() {
+        if cuts >= MOST_CUTS && least < most && !self.nodes.iter().any(|node| evaluates(node, Expr::has_effect)) {
             let is_too_few = async |rows| self.forecast(batch.slice(0, rows)).await.is_ok_and(|kept| kept < lacking);
             if cuts >= 2 * MOST_CUTS || is_too_few(most).await {
                 return most;
@@ -114,26 +107,28 @@ impl Pacer {
         least
     }
 
-    fn has_effect(&self) -> bool {
-        self.nodes.iter().any(|node| match &node.operator {
-            Operator::Filter(predicate) => predicate.has_effect(),
-            Operator::Project(exprs) => exprs.iter().any(|(_, expr)| expr.has_effect()),
-            _ => false,
-        })
-    }
-
     /// How many of these rows would come as far as the limit.
     async fn forecast(&self, batch: Batch) -> Result<u64> {
-        let context = Context { sequences: self.context.sequences.as_ref().map(|it| it.forecast()), ..self.context.clone() };
+        let context =
+            Context { sequences: self.context.sequences.as_ref().map(|it| it.forecast()), ..self.context.clone() };
         let mut rows = vec![futures::stream::iter([Ok(batch)]).boxed()];
         for node in &self.nodes {
             rows = match &node.operator {
                 Operator::Filter(predicate) => rowwise::filter(node, predicate, &context, rows)?,
                 Operator::Project(exprs) => rowwise::project(node, exprs, &HashSet::new(), &context, rows)?,
-                _ => unreachable!("only filters and projections are paced"),
+                // A limit on the way can only make them fewer.
+                _ => rowwise::select(rows, &positions(&node.columns, &node.inputs[0].column_ids())?),
             };
         }
         rows.remove(0).try_fold(0, async |count, batch| Ok(count + batch.rows() as u64)).await
+    }
+}
+
+fn evaluates(node: &Node, test: fn(&Expr) -> bool) -> bool {
+    match &node.operator {
+        Operator::Filter(predicate) => test(predicate),
+        Operator::Project(exprs) => exprs.iter().any(|(_, expr)| test(expr)),
+        _ => false,
     }
 }
 

@@ -47,8 +47,8 @@ impl Run {
     }
 
     fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {
-        let Some(pacer) = self.paces.lock().remove(&node.id).map(Arc::new) else { return input };
-        input.into_iter().map(|rows| pacer.clone().pace(rows)).collect()
+        let pacers = self.paces.lock().remove(&node.id).unwrap_or_default();
+        input.into_iter().map(|rows| pacers.iter().fold(rows, |rows, pacer| pacer.clone().pace(rows))).collect()
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
@@ -94,7 +94,9 @@ impl Run {
             }
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
-                self.paces.lock().extend(limit::Pacer::of(node, &progress, context));
+                if let Some((paced, pacer)) = limit::Pacer::of(node, &progress, context) {
+                    self.paces.lock().entry(paced).or_default().push(Arc::new(pacer));
+                }
                 limit::limit(node, *offset, *limit, progress, input(0)?)
             }
             Operator::Join(_) => {

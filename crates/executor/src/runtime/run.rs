@@ -59,8 +59,8 @@ pub struct Run {
     /// A node takes its entry when it is opened, so that the memory goes when its rows end.
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
-    /// A limit leaves its progress here for the node that it paces, which is opened next.
-    pub paces: Mutex<HashMap<NodeId, limit::Pacer>>,
+    /// A limit leaves its pacer here for the node that it paces, which is opened next.
+    pub paces: Mutex<HashMap<NodeId, Vec<Arc<limit::Pacer>>>>,
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,

@@ -14,6 +14,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 use super::gate::can_fail;
 use super::reuse::can_be_copied;
 use super::{Decorrelator, Outer};
+use crate::computed_limits::Counts;
 use crate::rewrite::{contains, writes};
 use crate::scalar::ids;
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
@@ -46,6 +47,7 @@ impl Merged {
                     |expr: &Expr| expr.columns().is_subset(&inner) || expr.is_null_when(&|id| inner.contains(&id));
                 !draws(node) && (self != Merged::NullableLateral || exprs.iter().all(|(_, expr)| can_wait(expr)))
             }
+            Logical::Filter { .. } if Counts::of(node).is_some() => false,
             Logical::Filter { .. } | Logical::Join { .. } => self != Merged::Exists || !draws(node),
             Logical::With { .. } => true,
             _ => false,

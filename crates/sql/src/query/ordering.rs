@@ -223,8 +223,9 @@ impl Binder<'_> {
             let output = &targets.exprs[target];
             // So does a costly output, if there is a limit.
             let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && is_interpreted(output);
-            let comes_last =
-                output.has_effect() || is_spared || all_come_last && self.any_operand(output, Expr::is_volatile);
+            // PostgreSQL does not look for calls inside a subquery, but that too may be costly.
+            let is_volatile = if ordering.limit.is_some() { Expr::is_volatile } else { makes_volatile_call };
+            let comes_last = output.has_effect() || is_spared || all_come_last && self.any_operand(output, is_volatile);
             if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
             }
@@ -232,12 +233,19 @@ impl Binder<'_> {
         if postponed.is_empty() {
             return Ok(self.deliver_at_once(plan, targets, ordering, false)?.0);
         }
-        // The columns that they read go along as further outputs.
+        // The columns that they and their subqueries read go along as further outputs.
         let late = self.late_operands(postponed.iter().map(|(_, expr)| expr), &targets.exprs);
         let mut read = Vec::new();
         for expr in postponed.iter().map(|(_, expr)| expr).chain(late.iter().flat_map(|id| self.deferred[id].exprs())) {
-            expr.visit(&mut |part| read.extend(part.as_column().filter(|column| !late.contains(&column.id))));
+            expr.visit(&mut |part| read.extend(part.as_column()));
         }
+        for id in &late {
+            if let Deferred::Subquery { plan, .. } = &self.deferred[id] {
+                read.extend(plan.free_columns());
+            }
+        }
+        let of_rows = plan.outputs();
+        read.retain(|it| of_rows.contains(it) || self.deferred.contains_key(&it.id) && !late.contains(&it.id));
         let outputs = targets.names.len();
         targets.names.resize(targets.exprs.len() + read.len(), "?column?".to_owned());
         targets.exprs.extend(read.iter().map(|column| Expr::Column(*column)));
@@ -245,14 +253,13 @@ impl Binder<'_> {
         let (mut rows, skipped) = self.deliver_at_once(plan, targets, ordering, keeps_skipped)?;
         let carried = rows.outputs.split_off(rows.outputs.len() - read.len());
         rows.outputs.truncate(outputs);
-        // A column that has come through keeps its id, so that the guard of a subquery can test it.
-        let kept = rows.plan.outputs();
-        let mut carrier = |part: &Expr| {
-            let column = part.as_column().filter(|column| !kept.contains(column))?;
-            Some(carried[read.iter().position(|it| *it == column)?].1.clone())
-        };
+        let mut carrier =
+            |part: &Expr| Some(carried[read.iter().position(|it| part.as_column() == Some(*it))?].1.clone());
         for (_, operand) in self.deferred.iter_mut().filter(|(id, _)| late.contains(id)) {
             operand.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier));
+            if let Deferred::Subquery { plan, .. } = operand {
+                plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier)));
+            }
         }
         for (target, mut expr) in postponed {
             expr.replace(&mut carrier);
@@ -455,4 +462,10 @@ impl Binder<'_> {
             number.into(),
         )
     }
+}
+
+fn makes_volatile_call(expr: &Expr) -> bool {
+    let mut found = false;
+    expr.visit(&mut |part| found |= part.volatile_function().is_some() && !part.is_stand_in());
+    found
 }

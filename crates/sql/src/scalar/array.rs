@@ -182,7 +182,14 @@ impl Binder<'_> {
         let (element, set) = self.elements(Expr::Coalesce(vec![array, one_null]))?;
         let (plan, _) = self.plan_sets(Logical::unit(), vec![set], false)?;
         let value = self.evaluated_once(value);
-        self.quantified_rows(vec![value], symbol, plan, vec![element], all)
+        let test = self.quantified_rows(vec![value], symbol, plan, vec![element], all)?;
+        Ok(self.as_array_test(test))
+    }
+
+    /// Notes that the mark in an ANY or ALL was written with an array.
+    pub(super) fn as_array_test(&mut self, test: Expr) -> Expr {
+        self.columns.array_tests.extend(test.columns());
+        test
     }
 }
 

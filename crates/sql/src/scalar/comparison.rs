@@ -218,7 +218,8 @@ impl Binder<'_> {
             ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
                 // A row is one value here, as an element is.
                 let fields = row_fields(value).filter(|_| self.row_reading.is_earlier());
-                self.quantified_subquery(value, fields, symbol, query, all)
+                let test = self.quantified_subquery(value, fields, symbol, query, all)?;
+                Ok(self.as_array_test(test))
             }
             ast::QuantifiedSet::Array(array) => {
                 let value = self.scalar(value)?;
