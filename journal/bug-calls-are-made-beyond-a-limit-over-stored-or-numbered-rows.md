@@ -1,12 +1,19 @@
-# Calls are made beyond a limit over stored or numbered rows (open)
+# Calls were made beyond a limit over stored or numbered rows
 
-**Shows.** A sequence has moved further than in PostgreSQL. The rows are right. A WHERE tests the drawn value, and the rows are those of a WITH query or the limit is a subquery.
-Or the limit's subquery is volatile, correlated, reads a WITH query, or has a limit or a window of its own.
-Or the WHERE refuses so many drawn values that the limit [stops pacing them](bug-limit-asks-for-each-refused-value-alone.md). To be exact there, unused values would have to be given back.
+**How it showed:** A sequence had moved further than in PostgreSQL. A WHERE tested the drawn value of a WITH query or under `LIMIT (subquery)`, or refused thousands of values, or the limit's subquery might not give the same count twice.
 
-**Cause.** A limit [paces the draws](bug-calls-are-made-beyond-a-limit-that-is-not-known-beforehand.md) only through filters and projections. These rows are first stored or numbered, which reads them all.
-And a count that might differ from one run to the next cannot be computed a second time beneath the calls.
+**Cause:** A limit [paces the draws](bug-calls-are-made-beyond-a-limit-that-is-not-known-beforehand.md) only through a stream, and these rows were first stored or numbered. Pacing also stopped after 4,096 round trips.
 
-**Tried.** The plainer cases are mended. These need a limit whose count is known only at run time, and a WITH query that is computed as it is read.
+**Fix:**
 
-**Test.** `wrong/calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.sql`, an expected failure.
+- A count that an uncorrelated subquery gives is computed by a query of its own, and a plain limit takes its place (`dispatch/src/limits.rs`). If that query fails, the statement is planned as written.
+  Any other count is stored if it might vary, and read again beneath the calls. That mends `LATERAL (SELECT * FROM draws LIMIT o.n)` too, which gave all outer rows the same values.
+- A WITH query with one reader is computed in that reader's place.
+- After 4,096 cuts, a limit tries its filters on a forecast of the sequence, and draws at once for as many rows as that says. A wrong forecast leaves a gap, and never a wrong row.
+- Pacing passes other limits. The demand passes `row_number() OVER ()`, a sort of rows that are so sorted already, and conditions with subqueries or outer columns.
+
+**Test:** The reproduction, and `calls_up_to_limits.sql`.
+
+**Cost:** One more query for such a count, which EXPLAIN does not run or show. A subquery in the WHERE between the calls and the limit is computed twice. No format changes.
+
+[Some limits](bug-calls-are-made-beyond-a-limit-over-joined-rows.md) are still open.

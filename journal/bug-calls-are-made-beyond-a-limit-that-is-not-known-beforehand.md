@@ -15,4 +15,4 @@ The second run at first lost the guard of a CASE or COALESCE in the count, and r
 refusing 20,000 under LIMIT 1 took 8 s in a test build, where drawing for a million rows took 1.4 s.
 Those round trips are now [bounded](bug-limit-asks-for-each-refused-value-alone.md).
 
-[Some limits](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are still open.
+[Some limits](bug-calls-are-made-beyond-a-limit-over-joined-rows.md) are still open.

@@ -1,9 +1,14 @@
-# CASE does not guard the limit of a subquery that draws (open)
+# CASE did not guard a subquery in an output that waits for ORDER BY
 
-**Shows.** `CASE WHEN id > 100 THEN (SELECT n FROM (draws) d LIMIT (SELECT two rows)) ELSE 0 END` fails with 21000, though no row takes the branch. Without the draw it is right.
+**How it showed:** `CASE WHEN id > 100 THEN (SELECT n FROM (draws) d LIMIT (SELECT two rows)) ELSE 0 END ... ORDER BY id` failed with 21000, though no row took the branch.
+The limit had nothing to do with it. Any subquery in such an output lost its guard, so it also drew needlessly, and `CASE ... THEN (subquery) ELSE nextval(...) END` could fail.
 
-**Cause.** Probably that such a subquery is guarded only at its call, and the limit's count is computed apart from that.
+**Cause:** An output with a call is computed after the sort, but its subqueries were joined in before it. The columns that the CASE tests were renamed on the way, so the guard could not use them.
 
-**Still open.** An independent review found it, and no fix has been tried.
+**Fix:** Such an output takes its subqueries along. If all its calls are inside subqueries and there is no LIMIT, it does not wait at all, as in PostgreSQL.
 
-**Test.** `promise/case-does-not-guard-the-limit-of-a-subquery-that-draws.sql`, an expected failure.
+**Test:** The reproduction, and `calls_in_guarded_outputs.sql`.
+
+**Tried first:** Keeping the columns' ids. IN, EXISTS and a computed limit still lost their guards.
+
+**Cost:** The rows are sorted again after the join. Under a LIMIT a subquery that draws always waits for the sort, where PostgreSQL goes by its estimated cost.

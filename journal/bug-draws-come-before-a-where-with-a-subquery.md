@@ -1,10 +1,14 @@
-# Draws come before a WHERE with a subquery (open)
+# Draws came before a WHERE with a subquery
 
-**Shows.** `(SELECT id, nextval('s') FROM t ORDER BY id) q WHERE id = (SELECT max(id) FROM t)` gives the row 6 for PostgreSQL's 1. With a constant in place of the subquery it is right.
+**How it showed:** `(SELECT id, nextval('s') FROM t ORDER BY id) q WHERE id = (SELECT max(id) FROM t)` gave the row 6 for PostgreSQL's 1. So did an uncorrelated EXISTS, and `= ANY` over a subquery's array.
 
-**Cause.** Probably that the subquery is a join by then, and its filter does not sink beneath the calls.
+**Cause:** To PostgreSQL such a subquery is a constant, and its condition sinks beneath the calls. Here it is a join, which the condition could not pass.
 
-**Still open.** The subquery's join would have to sink with the filter. `rewrite/pushdown.rs` moves only predicates, and none that reads a subquery's result passes its join.
-A fix must first move an uncorrelated subquery's join beneath the projection that draws, and keep its guard. None has been tried.
+**Fix:** `conditions_before_calls.rs` carries the condition down to the calls with its subquery, and with the conditions that protect it. It goes wherever a constant's would: through joins, their equalities, unions, and the keys of groupings and windows.
+A subquery that might give two results is stored if two copies of it would be read.
 
-**Test.** `wrong/draws-come-before-a-where-with-a-subquery.sql`, an expected failure.
+**Test:** The reproduction, and `calls_after_conditions.sql`.
+
+**Tried first:** On paper, moving only the join. The subquery then lost the guard of the conditions before it.
+
+**Cost:** Only a statement with effects pays. Its subquery may be computed once for each branch of a union. A stored one has no guard.

@@ -12,4 +12,4 @@ subquery's own order (`decorrelate/turns.rs`). Under a LIMIT only the rows that 
 **Cost:** A second numbering of the outer rows, and a sort beneath each call, which is then made on one site. A LATERAL item with such a call is no longer flattened if its left side is sorted.
 
 Two calls in one row are still not adjacent, as anywhere else. The argument of a window function is computed beneath it, in its order, and a left join whose condition calls becomes a LATERAL item,
-[unless other joins are in the way](bug-draws-of-an-outer-join-among-other-joins-ignore-the-written-order.md). A FULL JOIN that draws goes by numbered pairs.
+[also among other joins](bug-draws-of-an-outer-join-among-other-joins-ignore-the-written-order.md). A FULL JOIN that draws goes by numbered pairs.

@@ -8,5 +8,4 @@
 
 **Test:** `hang/limit-asks-for-each-refused-value-alone.py`.
 
-**Cost:** Past that bound the sequence moves up to a batch further than in PostgreSQL, as it did before there was pacing. The rows are right.
-That is [open](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md).
+**Cost:** Past that bound the sequence moved up to a batch further than in PostgreSQL. The cuts now [go by a forecast](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) from there on.

@@ -11,4 +11,4 @@ the calls (`planner/src/calls_on_demand.rs`). That serves derived tables too. Th
 
 **Cost:** With a filter between the limit and a sorted WITH query, its rows are counted by a window on one segment.
 
-[Some limits](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) still cannot be worked out.
+[Some limits](bug-calls-are-made-beyond-a-limit-over-joined-rows.md) still cannot be worked out.

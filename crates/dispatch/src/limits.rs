@@ -3,7 +3,7 @@
 //! Invariant: such a query reads the statement's own snapshot, and has no effect. If it fails by its own fault, the
 //! statement is left as it was, and raises that error if it comes to need the count.
 
-use model::Result;
+use model::{Result, SqlState};
 use planner::ComputedLimit;
 
 use crate::query::{Dispatch, is_of_cluster};
@@ -27,7 +27,7 @@ impl Dispatch {
                     let batch = finished.take_rows(Fields::new()).next(1).await?.expect("the counts are one row");
                     limit.settle(&mut statement.query, &batch.row(0));
                 }
-                Err(error) if is_of_cluster(&error) => return Err(error),
+                Err(error) if is_of_cluster(&error) && error.state != SqlState::OUT_OF_MEMORY => return Err(error),
                 Err(_) => {}
             }
         }

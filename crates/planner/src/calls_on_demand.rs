@@ -4,7 +4,7 @@
 //! be asked of each node, its *demand*, are worked out from the top, and the others are dropped beneath the calls that
 //! have effects. The demand on a WITH query is the greatest among its scans.
 //!
-//! A demand that depends on a join is taken to be for all rows. So is one that depends on what the calls give, but there
+//! A demand that depends on a join is taken to be for all rows, unless that is a subquery's. So is one that depends on what the calls give, but there
 //! the executor's limit has them made a few at a time, once [`stream_to_limits`] has taken the sort from between.
 //!
 //! Invariant: a node's readers would have taken no rows but those that it still outputs.

@@ -17,12 +17,12 @@ use plan::logical::{JoinKind, Logical};
 
 use crate::condition::{Condition, results_of, store};
 use crate::decorrelate::is_repeatable;
-use crate::rewrite::writes;
+use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, equal_means_same, ids, is_swayed_by_order, rejects_nulls, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 pub fn sink(root: &mut Logical, columns: &mut Columns) {
-    if !root.runs_even_if_unused() {
+    if !root.runs_even_if_unused() || !contains(root, &|node| matches!(node, Logical::Join { .. })) {
         return;
     }
     let mut pass = Pass { columns, origins: 0, copied: Vec::new(), varying: ColumnSet::new(), must_store: false };

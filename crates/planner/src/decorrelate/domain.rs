@@ -142,9 +142,8 @@ impl Decorrelator<'_> {
             true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
             false => reaching.extend(spellings.clone()).aggregate(keys.clone(), Vec::new()),
         };
-        let turns = self.turns.among(&outer.columns);
-        if !turns.is_empty() {
-            self.call_in_right_sides(&mut right, &turns)?;
+        if !self.turns.among(&outer.columns).is_empty() {
+            self.call_in_right_sides(&mut right, outer)?;
         }
         // Gates and inner subqueries read the domain many times. Copies of copies would multiply at each level.
         let has_inner_subqueries = contains(&right, &joins_subquery);

@@ -20,7 +20,7 @@ use super::volatile::{add_row_number, is_drawn_anew, is_drawn_for_each_row};
 use super::{Decorrelator, Outer, uses_any};
 use crate::rewrite::{compute_arguments_first, contains};
 use crate::scalar::{is_swayed_by_order, only_if};
-use crate::subquery_joins::{correlated_columns, is_subquery};
+use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
 
 /// The columns that hold turns, each with the depth of its subquery.
 #[derive(Default)]
@@ -176,8 +176,18 @@ impl Decorrelator<'_> {
     /// Makes a LATERAL item of the right side of each left join whose condition shows the order of its calls.
     ///
     /// No filter can sink beneath such an item later, so [`crate::conditions_before_calls`] has put them there.
-    pub(super) fn call_in_right_sides(&mut self, node: &mut Logical, turns: &[Column]) -> Result<()> {
-        node.inputs_mut().into_iter().try_for_each(|input| self.call_in_right_sides(input, turns))?;
+    pub(super) fn call_in_right_sides(&mut self, node: &mut Logical, outer: &Outer) -> Result<()> {
+        if !outer.is_used_in(node) && !is_drawn_anew(node) {
+            return Ok(());
+        }
+        // An inner subquery has a domain of its own, and a WITH query that uses no outer value is computed once.
+        let has_subquery = joins_subquery(node);
+        let is_stored_once = matches!(node, Logical::With { definition, .. } if !outer.is_used_in(definition));
+        let mut inputs = node.inputs_mut();
+        if has_subquery || is_stored_once {
+            inputs.remove(usize::from(has_subquery));
+        }
+        inputs.into_iter().try_for_each(|input| self.call_in_right_sides(input, outer))?;
         let Logical::Join { kind: JoinKind::Left, left, right, condition } = node else { return Ok(()) };
         if !is_swayed_by_order(condition) || !uses_any(condition, &left.outputs()) {
             return Ok(());
@@ -186,7 +196,7 @@ impl Decorrelator<'_> {
         // Its own calls must not be made again for each left row.
         if right.is_volatile() && correlated_columns(left, right).is_empty() {
             if is_drawn_anew(right) {
-                correlate(right, turns, self.columns);
+                correlate(right, &self.turns.among(&outer.columns), self.columns);
             }
             kept = self.store(right)?;
         }

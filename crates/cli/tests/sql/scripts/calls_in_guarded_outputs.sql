@@ -1,0 +1,67 @@
+-- Each second statement counts the calls that the one before has made, and starts the sequence again.
+CREATE SEQUENCE s;
+CREATE SEQUENCE z;
+CREATE TABLE t (id int, k int);
+CREATE TABLE o (id int, k int);
+CREATE TABLE i (id int);
+INSERT INTO t SELECT id, id % 3 + 1 FROM generate_series(1, 12) id;
+INSERT INTO o SELECT id, id % 3 + 1 FROM generate_series(1, 45) id;
+INSERT INTO i VALUES (1), (2), (3);
+CREATE VIEW d AS SELECT id, k, nextval('s') AS n FROM t ORDER BY id;
+CREATE FUNCTION calls() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE made bigint := nextval('s') - 1;
+BEGIN PERFORM setval('s', 1, false); RETURN made; END $$;
+
+-- An output that waits for ORDER BY still guards its subqueries.
+SELECT CASE WHEN id > 100 THEN (SELECT n FROM d LIMIT (SELECT id FROM t)) ELSE 0 END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT n FROM d LIMIT (SELECT id FROM t LIMIT 5)) ELSE 0 END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT n FROM d WHERE id = (SELECT id FROM t)) ELSE 0 END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT nextval('s')) ELSE 0 END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT nextval('s')) ELSE 0 END FROM i ORDER BY id LIMIT 2;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT nextval('s')) ELSE 0 END FROM i ORDER BY id LIMIT (SELECT 2);
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN 1 IN (SELECT n FROM d) END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN 1 IN (SELECT 1 / (id - id) FROM t) AND nextval('s') > 0 END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT id FROM t) ELSE nextval('s') END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT id FROM t) ELSE nextval('s') END FROM i ORDER BY id LIMIT (SELECT 2);
+SELECT calls();
+SELECT CASE WHEN x > 100 THEN (SELECT id FROM t) ELSE nextval('s') END FROM (SELECT id, id / 3.0 AS x FROM i) q ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN id > 100 THEN (SELECT id / 3.0 FROM t) ELSE nextval('s') END FROM i ORDER BY id;
+SELECT calls();
+SELECT CASE WHEN EXISTS (SELECT FROM t WHERE t.id = i.id + 100) THEN (SELECT id FROM t) ELSE nextval('s') END FROM i ORDER BY id;
+SELECT calls();
+SELECT k, CASE WHEN count(*) > 100 THEN (SELECT nextval('s') + 0 * t.k) END FROM t GROUP BY k ORDER BY count(*), k;
+SELECT calls();
+SELECT DISTINCT ON (k) k, CASE WHEN id > 1 THEN (SELECT nextval('s') + 0 * t.k) END FROM t ORDER BY k, id;
+SELECT calls();
+
+-- A subquery waits for ORDER BY with the output that it is in, and not by itself.
+SELECT id, (SELECT nextval('s') + 0 * t.id) FROM (SELECT * FROM t ORDER BY md5(id::text)) t ORDER BY id DESC;
+SELECT calls();
+SELECT id, (SELECT nextval('s') + 0 * t.id) FROM (SELECT * FROM t ORDER BY md5(id::text)) t ORDER BY id DESC OFFSET 9;
+SELECT calls();
+SELECT id, (SELECT nextval('s') + 0 * t.id) + 0 * random() FROM (SELECT * FROM t ORDER BY md5(id::text)) t ORDER BY id DESC;
+SELECT calls();
+SELECT id, nextval('s') + (SELECT max(id) FROM o WHERE k = t.k) FROM t ORDER BY id DESC LIMIT 4 OFFSET 2;
+SELECT calls();
+SELECT id, nextval('s') + (SELECT 1 / (t.id - 1)) FROM t ORDER BY id DESC LIMIT 4;
+SELECT calls();
+SELECT k, nextval('s') + (SELECT max(id) FROM o WHERE k = t.k) + sum(id) FROM t GROUP BY k ORDER BY k;
+SELECT calls();
+SELECT (SELECT max(id) FROM o WHERE k = t.k) + nextval('s') FROM t GROUP BY k ORDER BY (SELECT max(id) FROM o WHERE k = t.k);
+SELECT calls();
+SELECT id, (SELECT (SELECT nextval('s') + 0 * q.id) + 0 * random() FROM t ORDER BY id LIMIT 1 OFFSET 2) FROM (SELECT * FROM i ORDER BY id) q;
+SELECT calls();
+SELECT id, nextval('s') + (SELECT count(*) FROM o WHERE k = t.k) + rank() OVER (ORDER BY k), generate_series(1, 2) FROM t ORDER BY id, 3 LIMIT 3;
+SELECT calls();
+SELECT id, nextval('s') = ANY ((SELECT array_agg(id) FROM i WHERE id <> t.k)::int[]) FROM t ORDER BY id LIMIT 4;
+SELECT calls();

@@ -1,0 +1,131 @@
+-- Each second statement counts the calls that the one before has made, and starts the sequence again.
+CREATE SEQUENCE s;
+CREATE SEQUENCE z;
+CREATE TABLE t (id int, k int);
+CREATE TABLE o (id int, k int);
+CREATE TABLE i (id int);
+INSERT INTO t SELECT id, id % 3 + 1 FROM generate_series(1, 12) id;
+INSERT INTO o SELECT id, id % 3 + 1 FROM generate_series(1, 45) id;
+INSERT INTO i VALUES (1), (2), (3);
+CREATE VIEW d AS SELECT id, k, nextval('s') AS n FROM t ORDER BY id;
+CREATE FUNCTION calls() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE made bigint := nextval('s') - 1;
+BEGIN PERFORM setval('s', 1, false); RETURN made; END $$;
+
+-- The drawn value decides, beyond a WITH query or another limit.
+WITH w AS (SELECT * FROM d) SELECT * FROM w WHERE n > 3 LIMIT 2;
+SELECT calls();
+WITH w AS MATERIALIZED (SELECT * FROM d), v AS (SELECT * FROM w WHERE n % 3 = 0) SELECT * FROM v WHERE k > 0 LIMIT 2 OFFSET 1;
+SELECT calls();
+WITH w AS (SELECT * FROM d), v AS MATERIALIZED (SELECT * FROM w WHERE n % 3 = 0) SELECT * FROM v LIMIT 2;
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT * FROM w WHERE n > 3 LIMIT (SELECT 2);
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT string_agg(n::text, ',') FROM (SELECT * FROM w WHERE n > 3 LIMIT 2) q;
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT (SELECT n FROM w WHERE n > 3 LIMIT 1);
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT i.id, q.n FROM i, (SELECT n FROM w WHERE n > 3 LIMIT 1) q ORDER BY 1;
+SELECT calls();
+SELECT * FROM (SELECT * FROM d OFFSET 0) w WHERE n > 3 LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT * FROM d OFFSET 1) w WHERE n > 3 LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT * FROM d OFFSET 1) w WHERE k > 1 LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT * FROM d LIMIT 10) w WHERE n > 3 LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT * FROM d LIMIT 10) w WHERE k > 1 LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT id, nextval('s') AS n FROM t ORDER BY id LIMIT 10) w WHERE n > 3 LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE n > 3 LIMIT (SELECT 2);
+SELECT calls();
+SELECT * FROM d WHERE n > 3 LIMIT 2 OFFSET (SELECT count(*) FROM i);
+SELECT calls();
+SELECT * FROM d WHERE id NOT IN (SELECT id FROM i) LIMIT 2;
+SELECT calls();
+SELECT *, (SELECT max(id) FROM i) FROM d WHERE n > 3 LIMIT 2;
+SELECT calls();
+
+-- The count might not be the same twice.
+SELECT * FROM d LIMIT (SELECT id FROM t ORDER BY id LIMIT 1);
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT 2 + floor(random())::int);
+SELECT calls();
+SELECT * FROM d LIMIT 2 + floor(random())::int;
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT max(r) FROM (SELECT row_number() OVER () AS r FROM i) q);
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT nextval('z'));
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT nextval('s') + 1);
+SELECT calls();
+WITH p AS (SELECT id FROM i) SELECT * FROM d LIMIT (SELECT max(id) FROM p) OFFSET (SELECT min(id) FROM p);
+SELECT calls();
+WITH p AS (SELECT id FROM i ORDER BY id LIMIT 2) SELECT * FROM d LIMIT (SELECT max(id) FROM p) OFFSET (SELECT min(id) FROM p);
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT * FROM w LIMIT (SELECT count(*) / 4 FROM w);
+SELECT calls();
+SELECT * FROM (SELECT * FROM d LIMIT (SELECT 9)) q LIMIT (SELECT 2);
+SELECT calls();
+SELECT * FROM (SELECT * FROM d LIMIT (SELECT 9)) q LIMIT 2;
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT 0) OFFSET 3;
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT NULL::int) OFFSET 10;
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT 2) OFFSET (SELECT NULL::int);
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT -1);
+SELECT calls();
+SELECT * FROM d LIMIT (SELECT id FROM i);
+SELECT calls();
+SELECT id, nextval('s') FROM t ORDER BY id LIMIT (SELECT 2) OFFSET (SELECT 3);
+SELECT calls();
+SELECT n, nextval('s') FROM d LIMIT (SELECT 1) OFFSET (SELECT 0);
+SELECT calls();
+
+-- The rows are numbered, or sorted as they already are.
+SELECT row_number() OVER (), * FROM d LIMIT 2;
+SELECT calls();
+SELECT * FROM (SELECT row_number() OVER () AS r, * FROM d) q WHERE k = 1 LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE n > 3 ORDER BY id LIMIT 2;
+SELECT calls();
+SELECT * FROM d ORDER BY id LIMIT 2;
+SELECT calls();
+
+-- The count or the condition depends on an outer row.
+SELECT o.id, x.* FROM (SELECT * FROM i ORDER BY id) o, LATERAL (SELECT * FROM d LIMIT o.id) x;
+SELECT calls();
+SELECT o.id, x.* FROM (SELECT * FROM i ORDER BY id) o, LATERAL (SELECT id, nextval('s') FROM t ORDER BY id LIMIT o.id) x;
+SELECT calls();
+SELECT o.id, x.* FROM (SELECT * FROM i ORDER BY id) o, LATERAL (SELECT * FROM d LIMIT (SELECT min(id) FROM t WHERE k = o.id)) x;
+SELECT calls();
+SELECT o.id, x.* FROM (SELECT * FROM i ORDER BY id) o, LATERAL (SELECT * FROM d LIMIT (SELECT id FROM t WHERE k = o.id ORDER BY id LIMIT 1)) x;
+SELECT calls();
+SELECT o.id, x.* FROM (SELECT * FROM i ORDER BY id) o, LATERAL (SELECT * FROM d WHERE k = o.id LIMIT 2) x;
+SELECT calls();
+SELECT id, (SELECT n FROM d WHERE k = o.id LIMIT 1) FROM (SELECT * FROM i ORDER BY id) o;
+SELECT calls();
+
+-- A subquery decides which rows count.
+SELECT * FROM d WHERE NOT EXISTS (SELECT FROM i WHERE i.id = d.id) LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE k = (SELECT max(k) FROM t WHERE t.id = d.id + 3 AND k = 1) AND id > 1 LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE CASE WHEN id > 100 THEN id = (SELECT id FROM t WHERE k = d.k) ELSE id > 3 END LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE id > 100 AND id = (SELECT id FROM t WHERE k = d.k) LIMIT 2;
+SELECT calls();
+SELECT * FROM d ORDER BY id DESC LIMIT 2;
+SELECT calls();
+SELECT * FROM d WHERE k = 1 ORDER BY id LIMIT 2 OFFSET 1;
+SELECT calls();
+WITH w AS (SELECT * FROM d) SELECT * FROM w ORDER BY id LIMIT 2;
+SELECT calls();
+SELECT * FROM d LIMIT coalesce((SELECT 2), (SELECT 1 / (id - id) FROM i ORDER BY id LIMIT 1));
+SELECT calls();
+SELECT CASE WHEN id > 5 THEN (SELECT n FROM d LIMIT (SELECT nextval('s'))) END FROM i ORDER BY id;
+SELECT calls();
