@@ -95,6 +95,15 @@ impl Pass<'_> {
             }
             Logical::Join { kind, .. } if is_subquery(kind) => self.visit_subquery(node, sinking),
             Logical::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => self.visit_join(node, sinking),
+            Logical::Join { kind: JoinKind::Full, left, right, .. } => {
+                let outputs = [left.outputs(), right.outputs()];
+                for (side, [own, other]) in [(left, [&outputs[0], &outputs[1]]), (right, [&outputs[1], &outputs[0]])] {
+                    let mut strict = without(other, &sinking);
+                    strict.retain(|it| rejects_nulls(&it.condition.test, &ids(own)));
+                    self.visit(side, strict);
+                }
+                Vec::new()
+            }
             Logical::With { definition, body, .. } => {
                 self.visit(definition, Vec::new());
                 self.visit(body, sinking)

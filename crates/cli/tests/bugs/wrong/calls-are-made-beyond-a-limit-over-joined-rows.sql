@@ -10,4 +10,7 @@ SELECT * FROM (SELECT id, nextval('first') AS n FROM t ORDER BY id) q WHERE n NO
 SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT nextval('second') AS n FROM t ORDER BY id) d) q WHERE n > 3 LIMIT 2;
 WITH w AS (SELECT nextval('third') AS n FROM t ORDER BY id) SELECT (SELECT n FROM w WHERE n > 3 LIMIT 1), (SELECT n FROM w WHERE n > 5 LIMIT 1);
 SELECT (SELECT n FROM (SELECT id, nextval('fourth') AS n FROM t ORDER BY id) d WHERE id > o.id AND n % 2 = 0 LIMIT 1) FROM (VALUES (1), (2)) o (id);
-SELECT nextval('first'), nextval('second'), nextval('third'), nextval('fourth');
+-- Each branch of a UNION ALL draws for as many rows as the whole limit takes.
+CREATE SEQUENCE fifth;
+SELECT count(*) FROM (SELECT nextval('fifth') FROM t UNION ALL SELECT nextval('fifth') FROM t LIMIT 14) q;
+SELECT nextval('fifth'), nextval('first'), nextval('second'), nextval('third'), nextval('fourth');
