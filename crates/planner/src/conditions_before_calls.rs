@@ -232,11 +232,9 @@ fn may_pass(condition: &Condition, node: &Logical) -> bool {
         _ => return false,
     };
     let of_subqueries = condition.subqueries.free_columns();
-    let is_alike = |key: &Column| {
-        equal_means_same(key.ty)
-            || !of_subqueries.contains(key)
-                && !(condition.test.columns().contains(&key.id) && tells_equal_values_apart(&condition.test))
-    };
+    let of_test = if tells_equal_values_apart(&condition.test) { condition.test.columns() } else { ColumnSet::new() };
+    let is_alike =
+        |key: &Column| equal_means_same(key.ty) || !(of_subqueries.contains(key) || of_test.contains(&key.id));
     !condition.reads(&node.outputs().into_iter().filter(|it| !(keys.contains(it) && is_alike(it))).collect_vec())
 }
 
