@@ -16,8 +16,9 @@ use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
-use crate::computed_limits::{Counts, scans_of};
+use crate::computed_limits::scans_of;
 use crate::condition::{Condition, results_of, store};
+use crate::counts::Counts;
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, columns_of, ids, substitute};

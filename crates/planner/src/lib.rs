@@ -31,6 +31,7 @@ mod condition;
 mod conditions_before_calls;
 mod constant_errors;
 mod cost;
+mod counts;
 mod dataflow;
 mod decorrelate;
 mod emptiness;

@@ -14,7 +14,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 use super::gate::can_fail;
 use super::reuse::can_be_copied;
 use super::{Decorrelator, Outer};
-use crate::computed_limits::Counts;
+use crate::counts::Counts;
 use crate::rewrite::{contains, writes};
 use crate::scalar::ids;
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
